@@ -18,13 +18,14 @@ namespace tfb {
 // A subset of std::map<FrameKey, Value>, with the same encoding and the same stability of
 // iterators. It is a small tree of pages, each of which points to the blocks of 1,024 consecutive
 // frame ids, so a lookup takes few dependent loads. Even const methods are not thread-safe.
-template <typename Value>
+// With AttemptId as Key, it has the attempts, which are consecutive in a frame group.
+template <typename Value, typename Key = FrameKey>
 class FrameMap {
  public:
   // NOLINTBEGIN(readability-identifier-naming): the standard library's names.
-  using key_type = FrameKey;
+  using key_type = Key;
   using mapped_type = Value;
-  using value_type = std::pair<FrameKey, Value>;
+  using value_type = std::pair<Key, Value>;
 
  private:
   static constexpr unsigned kBlockSize = 16;
@@ -44,12 +45,12 @@ class FrameMap {
     std::array<std::uint16_t, kPageSize / kBlockSize> used_bits{};
     std::array<std::unique_ptr<Block>, kPageSize / kBlockSize> blocks;  // Null without used_bits.
   };
-  using Pages = std::map<FrameKey, Page>;  // By get_page_key.
+  using Pages = std::map<Key, Page>;  // By get_page_key.
   using PageIterator = typename Pages::iterator;
 
   template <typename Entry>
   struct Iterator {
-    using iterator_category = std::forward_iterator_tag;
+    using iterator_category = std::bidirectional_iterator_tag;
     using value_type = std::remove_const_t<Entry>;
     using difference_type = std::ptrdiff_t;
     using pointer = Entry*;
@@ -64,15 +65,18 @@ class FrameMap {
     }
     Iterator& operator++() { return *this = map->template find_next<Entry>(page, index + 1); }
     Iterator operator++(int) { return std::exchange(*this, std::next(*this)); }
+    Iterator& operator--() { return *this = map->template find_previous<Entry>(page, index); }
+    Iterator operator--(int) { return std::exchange(*this, std::prev(*this)); }
 
     const FrameMap* map = nullptr;
     PageIterator page;
     unsigned index = 0;
   };
+
+ public:
   using MutableIterator = Iterator<value_type>;
   using ConstIterator = Iterator<const value_type>;
 
- public:
   FrameMap() = default;
   FrameMap(const FrameMap& other) {
     for (const value_type& entry : other) insert(entry);
@@ -92,22 +96,23 @@ class FrameMap {
   ConstIterator begin() const { return find_next<const value_type>(pages_.begin(), 0); }
   MutableIterator end() { return {this, pages_.end()}; }
   ConstIterator end() const { return {this, pages_.end()}; }
+  auto rbegin() const { return std::reverse_iterator(end()); }
 
-  MutableIterator find(FrameKey key) { return find_entry<value_type>(key); }
-  ConstIterator find(FrameKey key) const { return find_entry<const value_type>(key); }
-  bool contains(FrameKey key) const { return find(key) != end(); }
-  Value& at(FrameKey key) { return get_value(key); }
-  const Value& at(FrameKey key) const { return get_value(key); }
+  MutableIterator find(Key key) { return find_entry<value_type>(key); }
+  ConstIterator find(Key key) const { return find_entry<const value_type>(key); }
+  bool contains(Key key) const { return find(key) != end(); }
+  Value& at(Key key) { return get_value(key); }
+  const Value& at(Key key) const { return get_value(key); }
 
-  ConstIterator lower_bound(FrameKey key) const { return find_bound(key, get_index(key)); }
-  ConstIterator upper_bound(FrameKey key) const { return find_bound(key, get_index(key) + 1); }
+  ConstIterator lower_bound(Key key) const { return find_bound(key, get_index(key)); }
+  ConstIterator upper_bound(Key key) const { return find_bound(key, get_index(key) + 1); }
 
   // Starts to load the entry of `key`, if there is one.
-  void prefetch_entry(FrameKey key) const {
+  void prefetch_entry(Key key) const {
     if (const auto entry = find(key); entry != end()) prefetch_object(*entry);
   }
 
-  Value& operator[](FrameKey key) {
+  Value& operator[](Key key) {
     if (!is_cached(key)) cached_page_ = pages_.try_emplace(pages_.end(), get_page_key(key));
     Page& page = (*cached_page_)->second;
     const unsigned index = get_index(key);
@@ -128,13 +133,14 @@ class FrameMap {
   }
   void insert(MutableIterator /*hint*/, const value_type& entry) { insert(entry); }
 
-  MutableIterator erase(MutableIterator entry) {
-    const MutableIterator next = std::next(entry);
-    remove_entry(entry);
+  template <typename Entry>
+  Iterator<Entry> erase(Iterator<Entry> entry) {
+    const Iterator<Entry> next = std::next(entry);
+    remove_entry({this, entry.page, entry.index});
     return next;
   }
 
-  std::size_t erase(FrameKey key) {
+  std::size_t erase(Key key) {
     const MutableIterator entry = find(key);
     if (entry == end()) return 0;
     remove_entry(entry);
@@ -142,7 +148,7 @@ class FrameMap {
   }
 
   // Removes the entry of `key`, if there is one, and returns its value.
-  std::optional<Value> take_value(FrameKey key) {
+  std::optional<Value> take_value(Key key) {
     const MutableIterator entry = find(key);
     if (entry == end()) return std::nullopt;
     std::optional<Value> value = std::move(entry->second);
@@ -152,7 +158,9 @@ class FrameMap {
 
  private:
   static FrameKey get_page_key(FrameKey key) { return {key.run_id, key.frame_id / kPageSize}; }
+  static AttemptId get_page_key(AttemptId id) { return AttemptId{to_integer(id) / kPageSize}; }
   static unsigned get_index(FrameKey key) { return key.frame_id % kPageSize; }
+  static unsigned get_index(AttemptId id) { return to_integer(id) % kPageSize; }
   static std::uint16_t get_bit(unsigned index) { return 1U << index % kBlockSize; }
 
   void swap(FrameMap& other) noexcept {
@@ -161,12 +169,12 @@ class FrameMap {
     std::swap(cached_page_, other.cached_page_);
   }
 
-  bool is_cached(FrameKey key) const {
+  bool is_cached(Key key) const {
     return cached_page_ && (*cached_page_)->first == get_page_key(key);
   }
 
   template <typename Entry>
-  Iterator<Entry> find_entry(FrameKey key) const {
+  Iterator<Entry> find_entry(Key key) const {
     if (!is_cached(key)) {
       const auto page = pages_.find(get_page_key(key));
       if (page == pages_.end()) return {this, page};
@@ -176,7 +184,7 @@ class FrameMap {
     return {this, *cached_page_, get_index(key)};
   }
 
-  Value& get_value(FrameKey key) const {
+  Value& get_value(Key key) const {
     const MutableIterator entry = find_entry<value_type>(key);
     check_invariant(entry.page != pages_.end(), "the FrameMap contains the key");
     return entry->second;
@@ -194,7 +202,20 @@ class FrameMap {
     return {this, page};
   }
 
-  ConstIterator find_bound(FrameKey key, unsigned index) const {
+  // Returns the last entry before `index` of `page`. There must be one.
+  template <typename Entry>
+  Iterator<Entry> find_previous(PageIterator page, unsigned index) const {
+    while (true) {
+      if (index == 0) {
+        --page;
+        index = kPageSize;
+      }
+      if (page->second.contains_index(--index)) return {this, page, index};
+      if (page->second.used_bits[index / kBlockSize] == 0) index -= index % kBlockSize;
+    }
+  }
+
+  ConstIterator find_bound(Key key, unsigned index) const {
     const auto page = pages_.lower_bound(get_page_key(key));
     const bool is_own_page = page != pages_.end() && page->first == get_page_key(key);
     return find_next<const value_type>(page, is_own_page ? index : 0);

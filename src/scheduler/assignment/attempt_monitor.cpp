@@ -7,6 +7,14 @@
 
 namespace tfb {
 
+namespace {
+
+TimePoint get_queue_time(TimePoint check_time) {
+  return std::chrono::floor<std::chrono::milliseconds>(check_time);
+}
+
+}  // namespace
+
 AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController& admission,
                                Duration recent_lag)
     : context_(context),
@@ -47,7 +55,7 @@ void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, Tim
   uncommitted_attempts_.push_back(id);
 }
 
-void AttemptMonitor::form_group(std::map<AttemptId, Attempt>::iterator first) {
+void AttemptMonitor::form_group(FrameMap<Attempt, AttemptId>::MutableIterator first) {
   if (context_.get_estimates().frame_rate_hz < kMinGroupingRateHz) return;
   std::uint64_t frame_count = 0;
   std::uint64_t byte_count = 0;
@@ -83,22 +91,38 @@ void AttemptMonitor::update_wire_time(Attempt& attempt) const {
 void AttemptMonitor::set_in_window(Attempt& attempt, bool is_in_window) {
   if (std::exchange(attempt.is_in_window, is_in_window) == is_in_window) return;
   if (is_in_window) {
-    available_times_.insert(attempt.available_time);
+    ++available_times_[attempt.available_time];
+    ++open_count_;
   } else {
     const auto entry = available_times_.find(attempt.available_time);
     check_invariant(entry != available_times_.end(), "the window has each of its attempts' times");
-    available_times_.erase(entry);
+    if (--entry->second == 0) available_times_.erase(entry);
+    --open_count_;
   }
 }
 
 void AttemptMonitor::set_check_time(AttemptId id, Attempt& attempt, TimePoint check_time) {
-  if (attempt.check_time == check_time) return;
-  if (attempt.check_time != kNever) {
-    const bool was_queued = check_queue_.erase({attempt.check_time, id}) > 0;
-    check_invariant(was_queued, "an attempt with a check time is queued for it");
+  if (std::exchange(attempt.check_time, check_time) != check_time && check_time != kNever)
+    check_queue_[get_queue_time(check_time)].push_back(id);
+}
+
+// The caller must give each of them a new check time.
+std::vector<AttemptId> AttemptMonitor::take_due_attempts(TimePoint max_check_time) {
+  std::vector<AttemptId> ids;
+  for (auto next = check_queue_.begin();
+       next != check_queue_.end() && next->first <= max_check_time;) {
+    std::erase_if(next->second, [&](AttemptId id) {
+      const auto entry = attempts_.find(id);
+      if (entry == attempts_.end() || get_queue_time(entry->second.check_time) != next->first)
+        return true;
+      if (entry->second.check_time > max_check_time) return false;
+      entry->second.check_time = kNever;
+      ids.push_back(id);
+      return true;
+    });
+    next = next->second.empty() ? check_queue_.erase(next) : std::next(next);
   }
-  attempt.check_time = check_time;
-  if (check_time != kNever) check_queue_.emplace(check_time, id);
+  return ids;
 }
 
 void AttemptMonitor::record_commit(LogPosition position, TimePoint now) {
@@ -252,15 +276,15 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
 }
 
 void AttemptMonitor::remove_attempt(AttemptId id) {
-  auto node = attempts_.extract(id);
-  if (!node) return;
-  set_in_window(node.mapped(), false);
-  set_check_time(id, node.mapped(), kNever);
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return;
+  set_in_window(entry->second, false);
+  attempts_.erase(entry);
 }
 
 Duration AttemptMonitor::get_least_available_time() const {
   const Duration drop_age = context_.timing.get_drop_age();
-  return available_times_.empty() ? drop_age : std::min(drop_age, *available_times_.begin());
+  return available_times_.empty() ? drop_age : std::min(drop_age, available_times_.begin()->first);
 }
 
 // At a high rate, a failed rack has more attempts than receivers.
@@ -514,18 +538,16 @@ void AttemptMonitor::record_timeout(AttemptId id, const Attempt& attempt, Revoca
 // No timeout is below progress_period. Only a fault of the whole farm, or a closed connection,
 // concerns the attempts that lag less.
 std::vector<AttemptId> AttemptMonitor::list_attempts_to_check(bool is_any_cut, TimePoint now) {
-  std::vector<AttemptId> ids;
-  if (!check_pacer_.is_due(now)) return ids;
+  if (!check_pacer_.is_due(now)) return {};
+  std::vector<AttemptId> ids =
+      take_due_attempts(now - context_.timing.progress_period - saved_lateness_);
   const Duration lag_timeout = context_.timing.get_lag_timeout();
   const std::uint64_t disconnect_count = context_.farm.get_receiver_disconnect_count();
   if (std::exchange(disconnect_count_, disconnect_count) != disconnect_count || is_any_cut ||
       report_time_ < now - lag_timeout) {
+    ids.clear();
     for (const auto& entry : attempts_) ids.push_back(entry.first);
   } else {
-    for (const auto& [check_time, id] : check_queue_) {
-      if (check_time > now - context_.timing.progress_period - saved_lateness_) break;
-      ids.push_back(id);
-    }
     std::ranges::sort(ids);
   }
   check_pacer_.record_scan(ids.size(), now);

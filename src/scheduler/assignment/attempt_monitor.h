@@ -40,7 +40,7 @@ class AttemptMonitor {
                                                   TimePoint now);
 
   // The attempts in the window: those whose frame is complete, and that do not lag.
-  std::size_t get_open_count() const { return available_times_.size(); }
+  std::size_t get_open_count() const { return open_count_; }
   // The least time to its frame's drop that an attempt in the window had at its start.
   Duration get_least_available_time() const;
   // For how long in this term building was impossible, for lack of a leader, a sender, or any
@@ -138,6 +138,7 @@ class AttemptMonitor {
 
   double get_retry_budget() const;
   void set_check_time(AttemptId id, Attempt& attempt, TimePoint check_time);
+  std::vector<AttemptId> take_due_attempts(TimePoint max_check_time);
   std::vector<AttemptId> list_attempts_to_check(bool is_any_cut, TimePoint now);
   RetryHistory get_history(const Attempt& attempt) const;
   bool may_exceed_budget(const Attempt& attempt, Duration excess_lag, TimePoint now) const;
@@ -146,7 +147,7 @@ class AttemptMonitor {
   bool is_silent(const Attempt& attempt, TimePoint now) const;
   Failure describe_failure(const Attempt& attempt, TimePoint now) const;
   bool has_working_paths(const Attempt& attempt) const;
-  void form_group(std::map<AttemptId, Attempt>::iterator first);
+  void form_group(FrameMap<Attempt, AttemptId>::MutableIterator first);
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
   void record_sample(const Attempt& attempt, TimePoint now);
@@ -168,13 +169,16 @@ class AttemptMonitor {
   const PolicyContext& context_;
   AdmissionController& admission_;
   LogPosition inherited_position_;  // Attempts up to it are those of earlier leaders.
-  std::map<AttemptId, Attempt> attempts_;
+  FrameMap<Attempt, AttemptId> attempts_;
   std::deque<AttemptId> uncommitted_attempts_;  // By ascending start_position.
   // By due_time, or at kLongAgo if an attempt needs a check that does not depend on its lag.
-  std::set<std::pair<TimePoint, AttemptId>> check_queue_;
+  // Rounded down to milliseconds. An entry is void unless its attempt still has that check_time.
+  std::map<TimePoint, std::vector<AttemptId>> check_queue_;
   ScanPacer check_pacer_;
   std::uint64_t disconnect_count_ = 0;       // The FarmMonitor's, at the latest check.
-  std::multiset<Duration> available_times_;  // Of the attempts in the window.
+  // How many attempts in the window have each available_time. Those of a group mostly share it.
+  std::map<Duration, std::size_t> available_times_;
+  std::size_t open_count_ = 0;
   double open_time_s_ = 0;                   // The integral of get_open_count up to check_time_.
   double spent_retry_count_ = 0;
   std::map<FrameId, RetryHistory> retry_histories_;

@@ -43,8 +43,13 @@ void FrameAssigner::queue_unassigned_frame(FrameKey key, TimePoint now) {
 
 void FrameAssigner::remove_frames(RunId run_id, FrameRange range) {
   for (auto* queue : {&new_frames_, &retried_frames_}) {
-    queue->erase(queue->lower_bound({run_id, range.first}),
-                 queue->upper_bound({run_id, range.last}));
+    if (range.first == range.last) {
+      queue->erase(FrameKey{run_id, range.first});
+      continue;
+    }
+    auto entry = queue->lower_bound({run_id, range.first});
+    while (entry != queue->end() && entry->first <= FrameKey{run_id, range.last})
+      entry = queue->erase(entry);
   }
   parts_.turns.get_extents().cancel_reservations(run_id, range);
 }
@@ -60,11 +65,8 @@ void FrameAssigner::record_drop(FrameRange range) {
 
 void FrameAssigner::apply_run_change() {
   // A boundary or a later start removes frames from the state without an outcome.
-  std::erase_if(retried_frames_, [&](const auto& entry) {
-    if (state_.frames.contains(entry.first)) return false;
-    new_frames_.insert(entry);
-    return true;
-  });
+  for (const auto& [key, wait] : std::exchange(retried_frames_, {}))
+    (state_.frames.contains(key) ? retried_frames_ : new_frames_).insert({key, wait});
   for (const auto& [key, wait] : std::exchange(new_frames_, {})) {
     if (context_.tracker.get_frames().contains(key.frame_id)) {
       new_frames_[state_.get_frame_key(partition_, key.frame_id)] = wait;

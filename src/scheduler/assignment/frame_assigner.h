@@ -101,8 +101,8 @@ class FrameAssigner {
   Parts parts_;
   ProposeCommand propose_command_;
   GroupBuilder groups_;
-  std::map<FrameKey, Wait> new_frames_;      // Complete, and not yet admitted.
-  std::map<FrameKey, Wait> retried_frames_;  // Each replaces an attempt, so it needs no admission.
+  FrameMap<Wait> new_frames_;      // Complete, and not yet admitted.
+  FrameMap<Wait> retried_frames_;  // Each replaces an attempt, so it needs no admission.
   TimePoint window_full_time_ = kLongAgo;    // When the window last held a frame that had credit.
   TimePoint paced_time_;  // While the farm is reconnecting: when the virtual time was due.
   TimePoint shed_time_;   // When a frame was last shed from the backlog.

@@ -6,6 +6,16 @@
 
 namespace tfb {
 
+void ReceiverRecord::remove_frame(FrameKey key) {
+  std::erase(frames, key);
+  extents.remove_extent(key);
+  remove_open_attempt(key);
+}
+
+void ReceiverRecord::remove_open_attempt(FrameKey key) {
+  std::erase_if(open_attempts, [&](const OpenAttempt& open) { return open.key == key; });
+}
+
 bool ClusterState::is_loss_recorded(LogPoint point) const {
   if (point.position >= decision_loss.command_position) return false;
   if (decision_loss.lost_points.find_last_point(point) != nullptr) return true;

@@ -67,14 +67,8 @@ struct ReceiverRecord {
     if (profile.buffer_bytes == 0) return;
     extents.add_extent({key, {extent_offset, get_extent_bytes(frame_bytes)}, position});
   }
-  void remove_frame(FrameKey key) {
-    std::erase(frames, key);
-    extents.remove_extent(key);
-    remove_open_attempt(key);
-  }
-  void remove_open_attempt(FrameKey key) {
-    std::erase_if(open_attempts, [&](const OpenAttempt& open) { return open.key == key; });
-  }
+  void remove_frame(FrameKey key);
+  void remove_open_attempt(FrameKey key);
 
   ReceiverProfile profile;
   Incarnation incarnation{};

@@ -5,15 +5,17 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/frame_map.h"
+
 namespace tfb {
 
-// A subset of std::map, with the same encoding and the same stability of references, whose present
+// A subset of FrameMap, with the same encoding and the same stability of references, whose present
 // content can be read later, in slices. Each mutable access first saves the entry for the open
 // readers, so only find, at and operator[] give one. Even const methods are not thread-safe.
 template <typename Key, typename Value>
-class VersionedMap : std::map<Key, Value> {
-  using Map = std::map<Key, Value>;
-  using ConstIterator = typename Map::const_iterator;
+class VersionedMap : FrameMap<Value, Key> {
+  using Map = FrameMap<Value, Key>;
+  using ConstIterator = typename Map::ConstIterator;
 
  public:
   // Reads the entries that the map has at its construction. It may outlive the map.
@@ -102,11 +104,11 @@ class VersionedMap : std::map<Key, Value> {
   const Value& at(const Key& key) const { return Map::at(key); }
 
   // Do not change another entry through the result.
-  typename Map::iterator find(const Key& key) { return prepare_change(key).find(key); }
+  typename Map::MutableIterator find(const Key& key) { return prepare_change(key).find(key); }
   Value& at(const Key& key) { return prepare_change(key).at(key); }
   Value& operator[](const Key& key) { return prepare_change(key)[key]; }
-  void insert(ConstIterator hint, value_type entry) {
-    prepare_change(entry.first).insert(hint, std::move(entry));
+  void insert(ConstIterator /*hint*/, const value_type& entry) {
+    prepare_change(entry.first).insert(entry);
   }
   std::size_t erase(const Key& key) { return prepare_change(key).erase(key); }
   ConstIterator erase(ConstIterator entry) { return prepare_change(entry->first).erase(entry); }
