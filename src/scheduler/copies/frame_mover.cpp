@@ -33,6 +33,14 @@ bool has_confirmed(const ReceiverReport& owner, FrameKey key, const FrameMove& m
           (std::ranges::any_of(owner.slots, is_missing) || lacks_space(owner, key)));
 }
 
+// Returns the owner's slot reports, or none if it has no attempt of a saved frame.
+std::span<const SlotReport> get_fetch_reports(const ClusterState& state, const FarmMonitor& farm,
+                                              ReceiverId owner_id) {
+  if (std::ranges::none_of(state.get_receiver(owner_id).open_attempts, &OpenAttempt::is_saved))
+    return {};
+  return farm.get_receiver(owner_id).report.slots;
+}
+
 }  // namespace
 
 bool has_free_credit(const ClusterState& state, const FarmMonitor& farm, ReceiverId receiver_id) {
@@ -77,7 +85,7 @@ void FrameMover::advance_time(TimePoint now) {
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto owner_id = static_cast<ReceiverId>(index);
     if (!farm_.is_receiver_up(state_, owner_id, now)) continue;
-    for (const SlotReport& slot : farm_.get_receiver(owner_id).report.slots) {
+    for (const SlotReport& slot : get_fetch_reports(state_, farm_, owner_id)) {
       if (slot.status != SlotStatus::kBuilding || !is_waiting(slot.key, owner_id)) continue;
       const FrameRecord& frame = state_.frames.at(slot.key);
       if (frame.is_saved && frame.attempt == slot.attempt &&
@@ -182,7 +190,7 @@ bool FrameMover::is_fetch_stalled(const SlotReport& slot, Fetch& fetch,
 std::vector<FrameKey> FrameMover::list_unbuilt_frames(ReceiverId owner_id) const {
   const ReceiverReport& report = farm_.get_receiver(owner_id).report;
   std::vector<FrameKey> missing_keys;
-  for (const SlotReport& slot : report.slots) {
+  for (const SlotReport& slot : get_fetch_reports(state_, farm_, owner_id)) {
     if (slot.status == SlotStatus::kMissing) missing_keys.push_back(slot.key);
   }
   std::vector<FrameKey> keys;

@@ -29,9 +29,10 @@ bool has_event_for_each_change(const Command& command) {
 std::optional<std::vector<FrameKey>> list_changed_frames(const Command& command,
                                                          std::span<const LedgerEvent> events) {
   std::vector<FrameKey> keys;
-  for (const Command& single : expand_range(command)) append_key(single, keys);
-  if (keys.empty() && !append_key(command, keys) && !has_event_for_each_change(command))
+  if (!expand_range(command, [&](const auto& single) { keys.push_back(single.key); }) &&
+      !append_key(command, keys) && !has_event_for_each_change(command)) {
     return std::nullopt;
+  }
   for (const LedgerEvent& event : events) append_key(event, keys);
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());

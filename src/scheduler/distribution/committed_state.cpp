@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "scheduler/distribution/changed_frames.h"
+#include "scheduler/state/range_commands.h"
 
 namespace tfb {
 
@@ -43,11 +44,15 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
   const std::uint64_t first_record_index = state_.record_count;
   const LogPosition loss_position = state_.decision_loss.command_position;
   Effects effects;
+  effects.events.reserve(count_single_commands(entry.commands));
   std::vector<bool> are_releases;  // For each of effects.changed_receivers.
   for (const Command& command : entry.commands) {
     const std::size_t event_count = effects.events.size();
     apply_command(state_, command, effects, entry.format_version);
     output_.observe_state(state_);
+    // A range command lists its receiver once for each frame.
+    std::vector<ReceiverId>& ids = effects.changed_receivers;
+    ids.erase(std::unique(ids.begin() + std::ssize(are_releases), ids.end()), ids.end());
     const auto changed_receivers =
         std::span(effects.changed_receivers).subspan(are_releases.size());
     if (views_.is_any_view_in_parts(changed_receivers)) {

@@ -29,7 +29,8 @@ std::vector<SettleFrames> list_uncertain_frames(const ClusterState& state, const
   return commands;
 }
 
-RunInfo* find_started_run(Command& command) {
+template <typename AnyCommand>  // Constant or not.
+auto find_started_run(AnyCommand& command) -> decltype(&std::get<RunChanged>(command).run) {
   if (auto* continuation = std::get_if<ContinueRun>(&command)) return &continuation->run;
   auto* change = std::get_if<RunChanged>(&command);
   return change != nullptr && change->run.state == RunState::kRunning ? &change->run : nullptr;
@@ -84,8 +85,14 @@ RunUid CommandProposer::draw_run_uid(TimePoint now) const {
       compute_checksum({reinterpret_cast<const std::uint8_t*>(words.data()), sizeof(words)}), 1)};
 }
 
-bool CommandProposer::propose_command(Command command, TimePoint now) {
-  if (RunInfo* run = find_started_run(command)) run->run_uid = draw_run_uid(now);
+bool CommandProposer::propose_command(const Command& command, TimePoint now) {
+  if (find_started_run(command) == nullptr) return apply_and_queue(command, now);
+  Command start = command;
+  find_started_run(start)->run_uid = draw_run_uid(now);
+  return apply_and_queue(start, now);
+}
+
+bool CommandProposer::apply_and_queue(const Command& command, TimePoint now) {
   // This is no rule of the state, because the entries of an earlier release must keep their effect.
   bool has_settled_frame = false;
   if (const auto* drop = std::get_if<DropFrames>(&command)) {
@@ -115,7 +122,12 @@ bool CommandProposer::propose_command(Command command, TimePoint now) {
     if (retries_.record_event(event)) queue_.mark_retry_command();
     handle_event(event, now);
   }
-  for (const ReceiverId id : effects.changed_receivers) update_receiver(id, now);
+  // The frames of a group are saved and released by one report, and one update follows that.
+  const bool is_of_slot =
+      std::holds_alternative<SaveFrame>(command) || std::holds_alternative<ReleaseFrame>(command);
+  for (const ReceiverId id : effects.changed_receivers) {
+    if (!is_of_slot || id != reporting_receiver_id_) update_receiver(id, now);
+  }
   return true;
 }
 
@@ -189,8 +201,10 @@ void CommandProposer::update_receiver(ReceiverId receiver_id, TimePoint now) {
 
 void CommandProposer::handle_receiver_change(ReceiverId receiver_id, TimePoint now) {
   if (to_integer(receiver_id) >= state_.receivers.size()) return;
+  reporting_receiver_id_ = receiver_id;
   if (const ReceiverReport* report = farm_.find_report(state_, receiver_id))
     reports_.handle_receiver_report(*report, now);
+  reporting_receiver_id_.reset();
   update_receiver(receiver_id, now);
 }
 

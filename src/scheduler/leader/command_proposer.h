@@ -19,7 +19,7 @@ class CommandProposer {
 
   // Returns false, and proposes nothing, if the state does not allow `command`. A run that it
   // starts gets its run_uid here.
-  bool propose_command(Command command, TimePoint now);
+  bool propose_command(const Command& command, TimePoint now);
   RunUid draw_run_uid(TimePoint now) const;
   // The commands share one entry, so all of them are committed or none.
   void propose_commands(const std::vector<Command>& commands, TimePoint now);
@@ -71,6 +71,7 @@ class CommandProposer {
   }
 
  private:
+  bool apply_and_queue(const Command& command, TimePoint now);
   void handle_event(const LedgerEvent& event, TimePoint now);
   // Returns the first.
   FrameDispatcher& add_dispatchers(TimePoint now);
@@ -92,6 +93,7 @@ class CommandProposer {
   ReportHandler reports_;
   CommandQueue queue_{timing_.batch_period};
   RetryTracker retries_;
+  std::optional<ReceiverId> reporting_receiver_id_;  // During handle_receiver_change.
   TimePoint path_request_time_ = kLongAgo;
   std::size_t first_partition_index_ = 0;
 };

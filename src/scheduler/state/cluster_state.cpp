@@ -6,14 +6,25 @@
 
 namespace tfb {
 
+namespace {
+
+// Frames mostly leave in the order of their arrival, so the search is short.
+template <typename Element, typename Projection = std::identity>
+void erase_element(std::vector<Element>& elements, FrameKey key, Projection get_key = {}) {
+  if (const auto element = std::ranges::find(elements, key, get_key); element != elements.end())
+    elements.erase(element);
+}
+
+}  // namespace
+
 void ReceiverRecord::remove_frame(FrameKey key) {
-  std::erase(frames, key);
+  erase_element(frames, key);
   extents.remove_extent(key);
   remove_open_attempt(key);
 }
 
 void ReceiverRecord::remove_open_attempt(FrameKey key) {
-  std::erase_if(open_attempts, [&](const OpenAttempt& open) { return open.key == key; });
+  erase_element(open_attempts, key, &OpenAttempt::key);
 }
 
 bool ClusterState::is_loss_recorded(LogPoint point) const {
@@ -58,10 +69,9 @@ bool ClusterState::can_use_run_id(const RunInfo& next) const {
 bool apply_command(ClusterState& state, const Command& command, Effects& effects,
                    std::uint32_t format_version) {
   const LogPosition position = state.position;
-  if (const std::vector<Command> commands = expand_range(command); !commands.empty()) {
-    for (const Command& next : commands) apply_command(state, next, effects, format_version);
+  if (expand_range(command,
+                   [&](const auto& next) { apply_command(state, next, effects, format_version); }))
     return state.position != position;
-  }
   const std::size_t event_count = effects.events.size();
   const std::size_t receiver_count = effects.changed_receivers.size();
   Transition transition(state, effects, format_version);

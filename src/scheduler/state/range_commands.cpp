@@ -4,16 +4,6 @@
 
 namespace tfb {
 
-namespace {
-
-std::size_t count_next_frames(const ReleaseFrameRange& range) { return range.next_frame_count; }
-
-template <typename Range>
-std::size_t count_next_frames(const Range& range) {
-  return range.next_frames.size();
-}
-
-// These return the command of the frame that is `offset` after the first; `offset` is at least 1.
 AssignFrame get_command(const AssignFrameRange& range, std::size_t offset) {
   AssignFrame command = range.first;
   command.key.frame_id += offset;
@@ -41,6 +31,8 @@ ReleaseFrame get_command(const ReleaseFrameRange& range, std::size_t offset) {
   command.key.frame_id += offset;
   return command;
 }
+
+namespace {
 
 void append_frame(AssignFrameRange& range, const AssignFrame& next) {
   if (range.next_frames.empty()) range.stride = next.turn - range.first.turn;
@@ -90,16 +82,6 @@ bool try_extend_command(Command& previous, const Command& next) {
   return release != nullptr && try_extend_range<ReleaseFrameRange>(previous, *release);
 }
 
-template <typename Range>
-std::vector<Command> list_commands(const Range& range) {
-  std::vector<Command> commands;
-  commands.reserve(count_next_frames(range) + 1);
-  commands.emplace_back(range.first);
-  for (std::size_t offset = 1; offset <= count_next_frames(range); ++offset)
-    commands.emplace_back(get_command(range, offset));
-  return commands;
-}
-
 }  // namespace
 
 std::vector<Command> pack_ranges(std::vector<Command> commands) {
@@ -111,11 +93,12 @@ std::vector<Command> pack_ranges(std::vector<Command> commands) {
   return packed;
 }
 
-std::vector<Command> expand_range(const Command& command) {
-  if (const auto* range = std::get_if<AssignFrameRange>(&command)) return list_commands(*range);
-  if (const auto* range = std::get_if<SaveFrameRange>(&command)) return list_commands(*range);
-  const auto* range = std::get_if<ReleaseFrameRange>(&command);
-  return range != nullptr ? list_commands(*range) : std::vector<Command>();
+std::size_t count_single_commands(const std::vector<Command>& commands) {
+  std::size_t count = 0;
+  for (const Command& command : commands) {
+    if (!expand_range(command, [&](const auto& /*single*/) { ++count; })) ++count;
+  }
+  return count;
 }
 
 }  // namespace tfb

@@ -35,10 +35,22 @@ TEST(FrameMap, AgreesWithAStandardMap) {
     ASSERT_EQ(get_key(map, map.find(key)), get_key(model, model.find(key)));
     ASSERT_EQ(get_key(map, map.lower_bound(key)), get_key(model, model.lower_bound(key)));
     ASSERT_EQ(get_key(map, map.upper_bound(key)), get_key(model, model.upper_bound(key)));
+    if (const auto next = model.lower_bound(key); next != model.begin()) {
+      ASSERT_EQ(std::prev(map.lower_bound(key))->first, std::prev(next)->first);
+    }
     if (step % 50 != 0) continue;
     ASSERT_EQ(encode(map), encode(model));
     map = decode<FrameMap<int>>(encode(model)).value();
   }
+}
+
+TEST(FrameMap, OrdersAttemptIdsAcrossPages) {
+  FrameMap<int, AttemptId> map;
+  for (const int id : {5000, 1024, 7, 1023}) map[static_cast<AttemptId>(id)] = id;
+  map.erase(map.lower_bound(AttemptId{1024}));
+  auto entry = map.rbegin();
+  for (const int expected : {5000, 1023, 7}) EXPECT_EQ((entry++)->second, expected);
+  EXPECT_EQ(entry.base(), map.begin());
 }
 
 TEST(FrameMap, CopyIsIndependentOfItsSource) {

@@ -119,7 +119,9 @@ TEST_F(ExtentRuleTest, RangeCommandHasEachFramesExtent) {
   ++second.number;
   const auto packed = pack_ranges({create_assignment(0, {128, 64}), second});
   ASSERT_EQ(packed.size(), 1);
-  const auto commands = expand_range(decode<Command>(encode(packed[0])).value());
+  std::vector<Command> commands;
+  expand_range(decode<Command>(encode(packed[0])).value(),
+               [&](const auto& single) { commands.emplace_back(single); });
   EXPECT_EQ(std::get<AssignFrame>(commands.at(0)).extent_offset, 128);
   EXPECT_EQ(std::get<AssignFrame>(commands.at(1)).extent_offset, 2048);
 }
