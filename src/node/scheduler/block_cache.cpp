@@ -14,13 +14,38 @@ void tfb::enable_block_cache() {}
 namespace tfb {
 namespace {
 
-constexpr std::size_t kSizeClassCount = 64;
+// The small block sizes are those of glibc's chunks, so their rounding costs no memory. The large
+// ones have the slots of a report, and the blocks of a FrameMap.
+constexpr std::size_t kSmallClassCount = 64;
+constexpr std::size_t kSizeClassCount = 2 * kSmallClassCount;
+constexpr std::size_t kSmallStepBytes = 16;
+constexpr std::size_t kLargeStepBytes = 256;
+constexpr std::size_t kMaxSmallBytes = kSmallStepBytes * (kSmallClassCount - 1) + 8;
 constexpr std::size_t kMaxCachedBytesPerClass = 128 << 10;
 
-// The block sizes are those of glibc's chunks, so the rounding costs no memory.
-constexpr std::size_t get_block_bytes(std::size_t size_class) { return 16 * size_class + 8; }
-constexpr std::size_t get_size_class(std::size_t size_bytes) { return (size_bytes + 7) / 16; }
+constexpr std::size_t get_block_bytes(std::size_t size_class) {
+  return size_class < kSmallClassCount
+             ? kSmallStepBytes * size_class + 8
+             : kMaxSmallBytes + kLargeStepBytes * (size_class - kSmallClassCount + 1);
+}
+constexpr std::size_t get_size_class(std::size_t size_bytes) {
+  return size_bytes <= kMaxSmallBytes
+             ? (size_bytes + 7) / kSmallStepBytes
+             : kSmallClassCount + (size_bytes - kMaxSmallBytes - 1) / kLargeStepBytes;
+}
 constexpr std::size_t kMaxBlockBytes = get_block_bytes(kSizeClassCount - 1);
+
+constexpr bool has_tight_classes() {
+  for (std::size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
+    const std::size_t block_bytes = get_block_bytes(size_class);
+    if (get_size_class(block_bytes) != size_class ||
+        get_size_class(block_bytes + 1) != size_class + 1) {
+      return false;
+    }
+  }
+  return true;
+}
+static_assert(has_tight_classes());
 
 struct FreeBlock {
   FreeBlock* next = nullptr;
@@ -42,6 +67,7 @@ void* allocate_block(std::size_t size_bytes) {
     size_bytes = get_block_bytes(get_size_class(size_bytes));
     if (is_cache_enabled && list.first != nullptr) {
       list.byte_count -= size_bytes;
+      __builtin_prefetch(list.first->next);
       return std::exchange(list.first, list.first->next);
     }
   }
