@@ -42,8 +42,8 @@ void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, Tim
   Attempt& attempt = attempts_.at(id);
   if (get_open_count() == 0) progress_time_ = now;
   set_in_window(attempt, false);
-  attempt.available_time =
-      context_.timing.get_drop_age() - context_.tracker.get_age(attempt.key, now);
+  attempt.available_time = std::chrono::floor<std::chrono::milliseconds>(
+      context_.timing.get_drop_age() - context_.tracker.get_age(attempt.key, now));
   set_in_window(attempt, true);
   attempt.sample = {.open_count = get_open_count(), .frame_bytes = frame_bytes};
   update_wire_time(attempt);

@@ -175,11 +175,11 @@ class AttemptMonitor {
   // Rounded down to milliseconds. An entry is void unless its attempt still has that check_time.
   std::map<TimePoint, std::vector<AttemptId>> check_queue_;
   ScanPacer check_pacer_;
-  std::uint64_t disconnect_count_ = 0;       // The FarmMonitor's, at the latest check.
-  // How many attempts in the window have each available_time. Those of a group mostly share it.
+  std::uint64_t disconnect_count_ = 0;  // The FarmMonitor's, at the latest check.
+  // How many attempts in the window have each available_time. Whole milliseconds keep it small.
   std::map<Duration, std::size_t> available_times_;
   std::size_t open_count_ = 0;
-  double open_time_s_ = 0;                   // The integral of get_open_count up to check_time_.
+  double open_time_s_ = 0;  // The integral of get_open_count up to check_time_.
   double spent_retry_count_ = 0;
   std::map<FrameId, RetryHistory> retry_histories_;
   // The timeouts of the receivers whose attempts have been revoked.

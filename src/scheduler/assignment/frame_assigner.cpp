@@ -130,6 +130,7 @@ void FrameAssigner::propose_assignment(FrameKey key, const TurnQueue::Choice& ch
                                        TimePoint now) {
   const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
   const VirtualTime previous_time = partition_.virtual_time;
+  if (groups_.is_group_open()) parts_.turns.begin_group(choice.receiver_id);
   const bool is_assigned = propose_command_(
       AssignFrame{key, choice.receiver_id, receiver.incarnation, receiver.assignment_count + 1,
                   context_.farm.find_report(state_, choice.receiver_id)->credit_limit, frame_bytes,
@@ -138,6 +139,8 @@ void FrameAssigner::propose_assignment(FrameKey key, const TurnQueue::Choice& ch
                   parts_.turns.get_extents().get_extent_offset(choice.receiver_id, frame_bytes)},
       now);
   check_invariant(is_assigned, "a waiting frame can be assigned to a receiver with credit");
+  groups_.record_frame(frame_bytes);
+  if (!groups_.is_group_open()) end_group(now);
   ++step_frame_count_;
   parts_.limiter.record_admission(now);
   if (!is_farm_reconnecting(now)) {
@@ -192,7 +195,7 @@ void FrameAssigner::assign_frames(TimePoint now) {
     const auto [key, wait] = *next++;
     assign_or_refuse(key, wait, now);
   }
-  groups_.end_group();
+  end_group(now);
   shed_held_frames(now);
   admit_frames(now);
   // Shedding moves a backlog away from its deadline by itself. While a sender is cut, attempts fail
@@ -204,7 +207,7 @@ void FrameAssigner::assign_frames(TimePoint now) {
   } else if (new_frames_.empty() && !is_any_cut) {
     backlog_duration_ = parts_.admission.predict_duration();
   }
-  groups_.end_group();
+  end_group(now);
 }
 
 // Only an attempt with enough time ends an overload or a cut in which every attempt expires.
@@ -294,13 +297,13 @@ std::size_t FrameAssigner::visit_frames(bool is_full_pass, TimePoint now) {
       continue;
     if (must_shed(key, wait, end_time, now)) {
       shed_time_ = now;
-      groups_.end_group();
+      end_group(now);
       DropFrames drop = parts_.expiry.create_bandwidth_drop(key, now);
       if (record == nullptr) drop.range.last = find_last_shed_frame(key, end_time, now);
       next = new_frames_.upper_bound({key.run_id, drop.range.last});
       propose_command_(drop, now);
     } else if (has_early_attempt) {
-      groups_.end_group();
+      end_group(now);
       const FrameTracker::Frame& frame = context_.tracker.get_frame(key.frame_id);
       ++step_frame_count_;
       propose_command_(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
@@ -419,13 +422,13 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   const FrameRecord* record = state_.find_frame(key);
   const FrameTracker::Frame& tracked = context_.tracker.get_frame(key.frame_id);
   if (record == nullptr && is_cluster_full())
-    return is_wait_over ? refuse_frame(key, tracked.frame_bytes, now) : groups_.end_group();
+    return is_wait_over ? refuse_frame(key, tracked.frame_bytes, now) : end_group(now);
   const bool has_size = record != nullptr && !record->is_incomplete();
   const std::uint64_t frame_bytes = has_size ? record->frame_bytes : tracked.frame_bytes;
   const Duration available_time = context_.get_drop_time(key) - now;
   const Duration overhead = get_overhead(frame_bytes);
   parts_.turns.get_extents().collect_reservation(key);
-  auto choice = extend_group(key.run_id, frame_bytes);
+  auto choice = extend_group(key.run_id, frame_bytes, now);
   if (!choice) {
     const bool is_old = context_.tracker.get_age(key, now) >
                         scale_duration(context_.timing.get_drop_age(), kSlackShare);
@@ -471,9 +474,9 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   // A declared rate that excludes every such frame may be wrong. One attempt at a time measures it.
   const bool is_probe = choice && duration > context_.timing.get_drop_age() &&
                         !context_.farm.is_wire_time_measured(choice->receiver_id);
-  if (is_probe && parts_.attempts.get_open_count() > 0) return groups_.end_group();
+  if (is_probe && parts_.attempts.get_open_count() > 0) return end_group(now);
   if (duration > available_time && !is_probe) {
-    groups_.end_group();
+    end_group(now);
     // The last piece of a young frame is not late, although it took most of that frame's time.
     const bool is_link_slow = record == nullptr && duration > context_.tracker.get_age(key, now);
     propose_command_(is_link_slow
@@ -483,7 +486,6 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   } else if (choice) {
     propose_assignment(key, *choice, frame_bytes,
                        has_size ? record->payload_bytes : tracked.payload_bytes, now);
-    groups_.record_frame(frame_bytes);
   } else if (is_wait_over && now >= context_.term_start_time + reconnect_delay &&
              !awaits_credit(key, wait, now)) {
     refuse_frame(key, frame_bytes, now);
@@ -502,12 +504,18 @@ void FrameAssigner::refuse_frame(FrameKey key, std::uint64_t frame_bytes, TimePo
 }
 
 std::optional<TurnQueue::Choice> FrameAssigner::extend_group(RunId run_id,
-                                                             std::uint64_t frame_bytes) {
+                                                             std::uint64_t frame_bytes,
+                                                             TimePoint now) {
   const auto choice = groups_.extend_group(run_id, frame_bytes);
-  if (!choice || parts_.turns.get_extents().fits_frame(choice->receiver_id, frame_bytes))
+  if (choice && parts_.turns.get_extents().fits_frame(choice->receiver_id, frame_bytes))
     return choice;
-  groups_.end_group();
+  end_group(now);
   return std::nullopt;
+}
+
+void FrameAssigner::end_group(TimePoint now) {
+  groups_.end_group();
+  parts_.turns.end_group(now);
 }
 
 bool FrameAssigner::is_cluster_full() const {

@@ -92,7 +92,9 @@ class FrameAssigner {
   void propose_assignment(FrameKey key, const TurnQueue::Choice& choice, std::uint64_t frame_bytes,
                           std::uint64_t payload_bytes, TimePoint now);
   void refuse_frame(FrameKey key, std::uint64_t frame_bytes, TimePoint now);
-  std::optional<TurnQueue::Choice> extend_group(RunId run_id, std::uint64_t frame_bytes);
+  std::optional<TurnQueue::Choice> extend_group(RunId run_id, std::uint64_t frame_bytes,
+                                                TimePoint now);
+  void end_group(TimePoint now);
   bool fits_any_receiver(std::uint64_t frame_bytes) const;
 
   const PolicyContext& context_;
@@ -101,9 +103,9 @@ class FrameAssigner {
   Parts parts_;
   ProposeCommand propose_command_;
   GroupBuilder groups_;
-  FrameMap<Wait> new_frames_;      // Complete, and not yet admitted.
-  FrameMap<Wait> retried_frames_;  // Each replaces an attempt, so it needs no admission.
-  TimePoint window_full_time_ = kLongAgo;    // When the window last held a frame that had credit.
+  FrameMap<Wait> new_frames_;              // Complete, and not yet admitted.
+  FrameMap<Wait> retried_frames_;          // Each replaces an attempt, so it needs no admission.
+  TimePoint window_full_time_ = kLongAgo;  // When the window last held a frame that had credit.
   TimePoint paced_time_;  // While the farm is reconnecting: when the virtual time was due.
   TimePoint shed_time_;   // When a frame was last shed from the backlog.
   // The first frame that exceeds_drain_time has delayed since backlog_duration_ was set.

@@ -22,7 +22,12 @@ TurnQueue::TurnQueue(const ClusterState& state, const PartitionState& partition,
       uplinks_(state, partition, monitor),
       window_(state, partition, monitor) {}
 
+void TurnQueue::end_group(TimePoint now) {
+  if (const auto id = std::exchange(group_receiver_id_, std::nullopt)) update_receiver(*id, now);
+}
+
 void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
+  if (receiver_id == group_receiver_id_) return extents_.update_receiver(receiver_id);
   Entry& entry = get_entry(receiver_id);
   trusted_.erase({entry.turn, receiver_id});
   trusted_failures_.erase({entry.failure_time, receiver_id});

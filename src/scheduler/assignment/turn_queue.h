@@ -45,6 +45,10 @@ class TurnQueue {
 
   // Call after any change to the receiver's record or report.
   void update_receiver(ReceiverId receiver_id, TimePoint now);
+  // In between, update_receiver updates only the extents of this receiver, which must keep credit,
+  // and no receiver may be chosen.
+  void begin_group(ReceiverId receiver_id) { group_receiver_id_ = receiver_id; }
+  void end_group(TimePoint now);
   void update_suspects(TimePoint now);
   // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
   void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
@@ -148,6 +152,7 @@ class TurnQueue {
   // Those of trusted_ with two failures in a row, by Entry::failure_time.
   std::set<std::pair<TimePoint, ReceiverId>> trusted_failures_;
   std::set<ReceiverId> suspects_;
+  std::optional<ReceiverId> group_receiver_id_;
   std::size_t absent_count_ =
       0;  // Of the entries with is_suspect. suspects_ omits the silent ones.
   TimePoint return_time_ = kLongAgo;          // Of the latest registration in a return of the farm.

@@ -34,6 +34,13 @@ Stored decode_stored(ByteView bytes, const char* description) {
   return std::move(*stored);
 }
 
+// A range command lists its receiver once for each frame. Returns the ids from `first_index` on.
+std::span<const ReceiverId> merge_repeats(std::vector<ReceiverId>& ids,
+                                          std::ptrdiff_t first_index) {
+  ids.erase(std::unique(ids.begin() + first_index, ids.end()), ids.end());
+  return {ids.begin() + first_index, ids.end()};
+}
+
 }  // namespace
 
 CommittedState::CommittedState(FarmMonitor& farm, const Timing& timing, ReplicaOutput& output)
@@ -50,11 +57,8 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     const std::size_t event_count = effects.events.size();
     apply_command(state_, command, effects, entry.format_version);
     output_.observe_state(state_);
-    // A range command lists its receiver once for each frame.
-    std::vector<ReceiverId>& ids = effects.changed_receivers;
-    ids.erase(std::unique(ids.begin() + std::ssize(are_releases), ids.end()), ids.end());
     const auto changed_receivers =
-        std::span(effects.changed_receivers).subspan(are_releases.size());
+        merge_repeats(effects.changed_receivers, std::ssize(are_releases));
     if (views_.is_any_view_in_parts(changed_receivers)) {
       views_.record_changes(
           changed_receivers,

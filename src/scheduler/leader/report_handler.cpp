@@ -85,6 +85,11 @@ void ReportHandler::handle_slot_report(const ReceiverReport& report, const SlotR
           .record_progress(slot, farm_.get_receiver(report.receiver_id).report_time);
       break;
     case SlotStatus::kComplete:
+      // Reports repeat a slot until a view shows its decision.
+      if (const FrameRecord* frame = state_.find_frame(slot.key);
+          frame == nullptr || frame->attempt != slot.attempt) {
+        break;
+      }
       // A new leader reads stored reports, whose receivers may have failed since.
       if (!farm_.is_receiver_up(state_, report.receiver_id, now)) break;
       handle_other_content(report, slot, now);
@@ -98,6 +103,7 @@ void ReportHandler::handle_slot_report(const ReceiverReport& report, const SlotR
       propose_command_(RefetchFrame{slot.key, report.incarnation, report.view_position}, now);
       break;
     case SlotStatus::kReleased:
+      if (!state_.frames.contains(slot.key)) break;
       propose_command_(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kReconstructed},
                        now);
       break;
