@@ -19,7 +19,9 @@ bool ViewFilter::withhold_change(ReceiverId receiver_id, bool is_release, TimePo
       std::exchange(receiver.assignment_count, record.assignment_count) != record.assignment_count;
   const bool has_probe =
       std::exchange(receiver.probe_position, record.probe_position) != record.probe_position;
-  if (!has_frame_groups(receiver_id) || !(is_release || has_preferred_replica(receiver_id))) {
+  // A receiver without groups repeats the report of a release until it gets the view.
+  is_release = is_release && has_frame_groups(record);
+  if (!is_filtered(receiver_id) || !(is_release || has_preferred_replica(receiver_id))) {
     receiver.known_position = state_.position;
     return false;
   }
@@ -83,11 +85,15 @@ ViewFilter::Receiver& ViewFilter::get_receiver(ReceiverId receiver_id) {
   return receivers_.at(to_integer(receiver_id));
 }
 
-bool ViewFilter::has_frame_groups(ReceiverId receiver_id) const {
+bool ViewFilter::is_filtered(ReceiverId receiver_id) const {
   const ReceiverRecord& record = state_.get_receiver(receiver_id);
-  return get_max_group_size(farm_.get_estimates(record.partition_index).frame_rate_hz,
-                            record.capacity_hz, record.profile.slot_count) > 1 &&
+  return farm_.get_estimates(record.partition_index).frame_rate_hz >= kMinViewFilterRateHz &&
          record.is_in_service() && farm_.find_report(state_, receiver_id) != nullptr;
+}
+
+bool ViewFilter::has_frame_groups(const ReceiverRecord& record) const {
+  return get_max_group_size(farm_.get_estimates(record.partition_index).frame_rate_hz,
+                            record.capacity_hz, record.profile.slot_count) > 1;
 }
 
 // The followers are preferred in an order that differs between receivers, and the leader comes

@@ -9,9 +9,13 @@
 
 namespace tfb {
 
-// Decides which changes of a view this replica withholds from a receiver that gets frame groups:
-// those that another replica sends, and releases, which the next view contains. A withheld view is
-// sent once the receiver is known to lack it. See journal/view-filter.md.
+// From this frame rate, the views and their acknowledgements would be a tenth of each replica's
+// packets. Below it, three copies of a view are worth the 30 ms that they save after a fault.
+inline constexpr double kMinViewFilterRateHz = 0.75 * kMinGroupingRateHz;
+
+// Decides which changes of a view this replica withholds from a receiver at a high frame rate:
+// those that another replica sends, and the releases of frame groups, which the next view contains.
+// A withheld view is sent once the receiver is known to lack it. See journal/view-filter.md.
 class ViewFilter {
  public:
   ViewFilter(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
@@ -52,7 +56,8 @@ class ViewFilter {
   };
 
   Receiver& get_receiver(ReceiverId receiver_id);
-  bool has_frame_groups(ReceiverId receiver_id) const;
+  bool is_filtered(ReceiverId receiver_id) const;
+  bool has_frame_groups(const ReceiverRecord& record) const;
   bool has_preferred_replica(ReceiverId receiver_id);
 
   const ClusterState& state_;

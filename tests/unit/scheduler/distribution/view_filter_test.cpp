@@ -109,6 +109,16 @@ TEST_F(ViewFilterTest, ReleasesWaitForTheNextViewOrTheHeartbeat) {
   EXPECT_THAT(send_report({}), IsEmpty());
 }
 
+TEST_F(ViewFilterTest, OneFollowerSendsEveryViewOfAShareThatIsTooSmallForGroups) {
+  state_.receivers[0].capacity_hz = 0.3;
+  farm_.set_estimates({.frame_rate_hz = kMinViewFilterRateHz});
+  EXPECT_THAT(assign_frame(), ElementsAre(1));
+  EXPECT_THAT(send_report({1}), IsEmpty());
+  EXPECT_THAT(change_view(/*is_release=*/true), ElementsAre(1));
+  advance_by(timing_.stall_timeout);
+  EXPECT_THAT(send_report({}), ElementsAre(0, 2));
+}
+
 TEST_F(ViewFilterTest, EveryReplicaSendsEveryViewAtALowRateOrDuringADrain) {
   state_.receivers[0].is_draining = true;
   EXPECT_THAT(change_view(/*is_release=*/true), ElementsAre(0, 1, 2));
