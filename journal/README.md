@@ -122,6 +122,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [speed](speed.md): CPU time and the highest rate at the full shape.
 - [event-loop](event-loop.md): The event loop, and the scheduler's wake-ups.
 - [paced-path-cpu](paced-path-cpu.md): CPU time of the paced path.
+- [wake-ups](wake-ups.md): A receiver's wake-ups and packets.
 - [sender-cost](sender-cost.md): A sender's cost per piece outside the transport.
 - [scheduler-memory](scheduler-memory.md): A replica's memory in long runs.
 - [separate-machines-0.4](separate-machines-0.4.md): The fast shape, the wide shape and the one-hour run on starved machines.
