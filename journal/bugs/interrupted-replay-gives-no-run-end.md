@@ -1,4 +1,4 @@
-# Open: an interrupted replay gives its workers no `RunEnd`
+# An interrupted replay gave its workers no `RunEnd`
 
 **Found by.** An independent tester, a model.
 
@@ -7,6 +7,7 @@
 **Cause.** `replay_to_consumers` publishes the complete run table only after the last frame, and handles no signal. By the code, its
 timeout skips the table too.
 
-**Fix.** None yet. Try to end the replay's loop on SIGINT and SIGTERM, withdraw the offered frames, and publish the table on every return.
+**Fix.** SIGINT, SIGTERM and SIGHUP end the loop. On every return, also after the timeout, the replay withdraws its offers and publishes the
+table. It then ends by the same signal, so its exit status is unchanged.
 
-**Tests.** `test_worker_gets_a_run_end_after_sigint_ends_a_replay`, an expected failure. It passes if the replay ends by itself.
+**Tests.** `test_interrupted_replay.py`.

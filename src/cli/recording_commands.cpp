@@ -15,7 +15,7 @@ namespace {
 
 constexpr double kMaxSeconds = 1e9;
 
-volatile std::sig_atomic_t is_interrupted = 0;
+volatile std::sig_atomic_t interrupt_signal = 0;
 
 struct RecordArguments {
   OperatorOptions output;
@@ -62,19 +62,23 @@ ExitStatus run_with_timeout_status(const std::function<ExitStatus()>& run_comman
   }
 }
 
+void catch_interrupt_signals() {
+  const auto handle_signal = [](int number) { interrupt_signal = number; };
+  for (const int number : {SIGINT, SIGTERM}) std::signal(number, handle_signal);
+  if (std::signal(SIGHUP, handle_signal) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // For nohup.
+}
+
 ExitStatus record_frames(const RecordArguments& arguments) {
   const double fraction = check_range("--fraction", arguments.fraction, 1e-9, 1);
   const double duration_s = check_range("--duration-s", arguments.duration_s, 0, kMaxSeconds);
   const double timeout_s = check_range("--timeout", arguments.timeout_s, 0, kMaxSeconds);
   FrameMonitor monitor(arguments.data_directory, fraction, convert_seconds(timeout_s));
-  const auto handle_signal = [](int) { is_interrupted = 1; };
-  for (const int number : {SIGINT, SIGTERM}) std::signal(number, handle_signal);
-  if (std::signal(SIGHUP, handle_signal) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // For nohup.
+  catch_interrupt_signals();
   RecordingWriter writer(arguments.file);
   const TimePoint end_time = std::chrono::steady_clock::now() + convert_seconds(duration_s);
   std::uint64_t frame_count = 0;
   try {
-    while (is_interrupted == 0 && frame_count != arguments.frame_count &&
+    while (interrupt_signal == 0 && frame_count != arguments.frame_count &&
            std::chrono::steady_clock::now() < end_time) {
       if (const auto frame = monitor.sample_frame(100ms)) {
         writer.write_frame(*frame);
@@ -111,8 +115,13 @@ ExitStatus get_exit_status(std::uint64_t total_count, std::uint64_t finished_cou
 
 ExitStatus run_local_replay(const ReplayArguments& arguments, const LoadedRecording& recording,
                             const ReplayOptions& options) {
-  const auto [released_count, failed_count] =
-      replay_to_consumers(recording, options, arguments.data_directory);
+  catch_interrupt_signals();
+  const auto [released_count, failed_count] = replay_to_consumers(
+      recording, options, arguments.data_directory, [] { return interrupt_signal != 0; });
+  if (interrupt_signal != 0) {
+    std::signal(interrupt_signal, SIG_DFL);
+    std::raise(interrupt_signal);
+  }
   arguments.output.print_report({{"frame_count", options.frame_count},
                                  {"released_frame_count", released_count},
                                  {"failed_frame_count", failed_count}},

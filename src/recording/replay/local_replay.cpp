@@ -75,19 +75,37 @@ double get_capacity_hz(Duration timeout) {
 
 class LocalReplay : public StandaloneReceiver {
  public:
-  LocalReplay(const LoadedRecording& recording, FrameStore& store, Duration timeout)
+  LocalReplay(const LoadedRecording& recording, FrameStore& store, Duration timeout,
+              const std::function<bool()>& is_interrupted)
       : StandaloneReceiver(kSlotCount, get_capacity_hz(timeout), kMaxDeliveryCount,
                            list_held_slots(store),
                            /*max_stop_duration=*/WorkerWatchdog::kMinTimeout / 2),
         recording_(recording),
         store_(store),
-        timeout_(timeout) {}
+        timeout_(timeout),
+        is_interrupted_(is_interrupted) {}
 
-  // Returns false after `timeout` in which the workers could have acted, and have not. Before
-  // `start_time` it only serves the workers: it does not return, and `timeout` does not elapse.
+  void deliver_frames(const ReplayOptions& options) {
+    TimePoint due_time = std::chrono::steady_clock::now();
+    for (std::uint64_t index = 0; index < options.frame_count; ++index) {
+      if (!wait_until([&] { return has_free_slot(); }, due_time)) return;
+      add_frame(index, std::chrono::steady_clock::now());
+      due_time = std::max(due_time + options.frame_period, std::chrono::steady_clock::now());
+    }
+    wait_until([&] {
+      return result.released_frame_count + result.failed_frame_count == options.frame_count;
+    });
+  }
+
+  LocalReplayResult result;
+
+ private:
+  // Returns false after an interruption, or `timeout` in which the workers could have acted, and
+  // have not. Before `start_time` it only serves the workers: it does not return, and `timeout`
+  // does not elapse.
   bool wait_until(const std::function<bool()>& is_done, TimePoint start_time = kLongAgo) {
     TimePoint deadline = std::max(start_time, std::chrono::steady_clock::now()) + timeout_;
-    while (true) {
+    while (!is_interrupted_()) {
       const std::vector<SlotEvent> events = store_.poll_events();
       for (const SlotEvent& event : events) event.apply_to(get_receiver());
       const WorkerStatus status = store_.get_worker_status();
@@ -105,11 +123,9 @@ class LocalReplay : public StandaloneReceiver {
       if (std::chrono::steady_clock::now() >= deadline) return false;
       wait_for_workers(kPollPeriod);
     }
+    return false;
   }
 
-  LocalReplayResult result;
-
- private:
   void wait_for_workers(Duration timeout) const {
     pollfd request{.fd = store_.get_event_descriptor(), .events = POLLIN};
     const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
@@ -144,29 +160,24 @@ class LocalReplay : public StandaloneReceiver {
   const LoadedRecording& recording_;
   FrameStore& store_;
   Duration timeout_;
+  const std::function<bool()>& is_interrupted_;
 };
 
 }  // namespace
 
 LocalReplayResult replay_to_consumers(const LoadedRecording& recording,
                                       const ReplayOptions& options,
-                                      const std::filesystem::path& data_directory) {
+                                      const std::filesystem::path& data_directory,
+                                      const std::function<bool()>& is_interrupted) {
   const FileDescriptor lock = lock_replay_directory(data_directory);
   discard_earlier_frames(data_directory / kFrameBufferName);
   FrameStore store(make_store_options(recording, data_directory));
   store.publish_runs({});  // An incomplete table ends no run, and has no sender names.
-  LocalReplay replay(recording, store, options.timeout);
-  TimePoint due_time = std::chrono::steady_clock::now();
-  for (std::uint64_t index = 0; index < options.frame_count; ++index) {
-    if (!replay.wait_until([&] { return replay.has_free_slot(); }, due_time)) return replay.result;
-    replay.add_frame(index, std::chrono::steady_clock::now());
-    due_time = std::max(due_time + options.frame_period, std::chrono::steady_clock::now());
-  }
-  const bool is_finished = replay.wait_until([&] {
-    return replay.result.released_frame_count + replay.result.failed_frame_count ==
-           options.frame_count;
-  });
-  if (is_finished) store.publish_runs({.is_complete = true});
+  LocalReplay replay(recording, store, options.timeout, is_interrupted);
+  replay.deliver_frames(options);
+  // No frame may follow its run's end.
+  for (SlotIndex index = 0; index < kSlotCount; ++index) store.withdraw_slot(index);
+  store.publish_runs({.is_complete = true});
   return replay.result;
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -43,10 +44,12 @@ struct LocalReplayResult {
 };
 
 // Stands in for a receiver in data_directory, which is new, empty, or from an earlier replay.
-// Frames keep their recorded ids. On a timeout, the counts add up to less than frame_count.
+// Frames keep their recorded ids. After a timeout or `is_interrupted`, the counts add up to less
+// than frame_count. In every case the consumers' runs end.
 LocalReplayResult replay_to_consumers(const LoadedRecording& recording,
                                       const ReplayOptions& options,
-                                      const std::filesystem::path& data_directory);
+                                      const std::filesystem::path& data_directory,
+                                      const std::function<bool()>& is_interrupted);
 
 struct ReplaySender {
   std::uint32_t sender_id = 0;
