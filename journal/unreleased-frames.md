@@ -14,8 +14,9 @@ The growth itself is removed in [view-parts](view-parts.md), [bounded-messages](
 and the kernel visits every lock of the file for each test: 24% of all CPU time with 2,800 held frames. The workers' own locks took 27%.
 The check now tests one lock for each worker process, and a worker holds at most 64 process locks.
 
-**Still growing.** A receiver applies each view, and writes its journal, in time proportional to its slots. `sender_changes.cpp`,
-`run_boundaries.cpp`, `exclusion_monitor.cpp` and `tfb abandon --run-id` each have a scan of the frames in one step.
+**Still growing.** A receiver applies each view, and writes its journal, in time proportional to its slots. `tfb abandon --run-id` and a new
+leader's dispatcher each have a scan of a run's frames in one step. The search for failed senders, and an exclusion, had four more; they now
+read the receivers' counts and open attempts.
 
 ## Measurements
 

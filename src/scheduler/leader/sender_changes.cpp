@@ -2,6 +2,7 @@
 
 #include "scheduler/runs/cut_senders.h"
 #include "scheduler/runs/run_boundaries.h"
+#include "scheduler/state/unsaved_frames.h"
 #include "scheduler/state/usable_slots.h"
 
 namespace tfb {
@@ -16,16 +17,16 @@ struct PlannedSet {
 void revoke_blocked_attempts(const ClusterState& state, const FrameTracker& tracker,
                              const PlannedSet& next, std::vector<Command>& commands) {
   std::size_t slot_count = 0;
+  std::size_t frame_count = 0;
   for (const ReceiverRecord& receiver : state.receivers) {
-    if (tracker.get_partition().has_receiver(receiver) && receiver.accepts_frames())
-      slot_count += count_usable_slots(receiver);
+    if (!tracker.get_partition().has_receiver(receiver)) continue;
+    frame_count += receiver.frames.size();
+    if (receiver.accepts_frames()) slot_count += count_usable_slots(receiver);
   }
-  const auto has_run = [&](const auto& entry) {
-    return &state.get_serving_partition(entry.first.run_id) == &tracker.get_partition();
-  };
-  if (std::cmp_less_equal(2 * std::ranges::count_if(state.frames, has_run), slot_count)) return;
-  for (const auto& [key, frame] : state.frames) {
-    if (!frame.is_incomplete() || !frame.receiver_id || key.frame_id >= next.first_frame_id ||
+  if (2 * frame_count <= slot_count) return;
+  for (const FrameKey key : list_building_frames(state)) {
+    const FrameRecord& frame = state.frames.at(key);
+    if (!frame.is_incomplete() || key.frame_id >= next.first_frame_id ||
         state.find_partition(key.run_id) != &tracker.get_partition())
       continue;
     auto missing_senders = tracker.list_missing_senders(tracker.get_frames().at(key.frame_id));

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "scheduler/runs/cut_senders.h"
+#include "scheduler/state/unsaved_frames.h"
 #include "scheduler/state/usable_slots.h"
 
 namespace tfb {
@@ -146,9 +147,10 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
   std::set<SenderId> arrived_senders;
   const auto previous_progress = std::exchange(stalled_progress_, {});
   // After an exclusion, the attempts are still those of the previous set.
-  for (const auto& [key, frame] : state_.frames) {
+  for (const FrameKey key : list_building_frames(state_)) {
+    const FrameRecord& frame = state_.frames.at(key);
     if (&state_.get_serving_partition(key.run_id) != &partition_) continue;
-    if (frame.is_saved || frame.is_incomplete() || !frame.receiver_id ||
+    if (frame.is_incomplete() ||
         farm_.get_receiver_liveness(state_, *frame.receiver_id, now) != Liveness::kUp) {
       continue;
     }
@@ -247,7 +249,6 @@ void ExclusionMonitor::record_arrivals(AttemptId attempt,
 }
 
 bool ExclusionMonitor::is_farm_blocked() const {
-  const auto is_saved = [&](FrameKey key) { return state_.frames.at(key).is_saved; };
   std::size_t receiver_count = 0;
   std::size_t blocked_count = 0;
   for (const ReceiverRecord& receiver : state_.receivers) {
@@ -255,9 +256,11 @@ bool ExclusionMonitor::is_farm_blocked() const {
         !receiver.is_presumed_up())
       continue;
     ++receiver_count;
+    const auto saved_count =
+        std::ssize(receiver.frames) -
+        std::ranges::count(receiver.open_attempts, false, &OpenAttempt::is_saved);
     blocked_count += !receiver.accepts_frames() ||
-                     std::cmp_greater_equal(std::ranges::count_if(receiver.frames, is_saved),
-                                            count_usable_slots(receiver));
+                     std::cmp_greater_equal(saved_count, count_usable_slots(receiver));
   }
   return 2 * blocked_count >= receiver_count;
 }

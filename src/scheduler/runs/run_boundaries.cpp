@@ -405,13 +405,13 @@ std::optional<ConfirmRunEnd> RunBoundaries::plan_end_confirmation() const {
 // frame. The attempts that wait for the excluded sender yield their slots.
 FrameId RunBoundaries::find_exclusion_boundary(
     FrameId position, FrameId min_boundary, const std::vector<SenderId>& remaining_senders) const {
-  std::int64_t free_slot_count = -std::ranges::count_if(state_.frames, [&](const auto& entry) {
-    return !entry.second.is_incomplete() &&
-           &state_.get_serving_partition(entry.first.run_id) == &partition_;
-  });
+  std::int64_t free_slot_count = 0;
   for (const ReceiverRecord& receiver : state_.receivers) {
-    if (partition_.has_receiver(receiver) && receiver.accepts_frames())
-      free_slot_count += count_usable_slots(receiver);
+    if (!partition_.has_receiver(receiver)) continue;
+    if (receiver.accepts_frames()) free_slot_count += count_usable_slots(receiver);
+    free_slot_count -=
+        std::ssize(receiver.frames) -
+        std::ranges::count(receiver.open_attempts, true, &OpenAttempt::is_incomplete);
   }
   FrameId boundary = position;
   for (; boundary > min_boundary && free_slot_count >= 2; --boundary, free_slot_count -= 2) {

@@ -23,4 +23,16 @@ inline std::vector<FrameKey> list_unsaved_frames(const ClusterState& state) {
   return keys;
 }
 
+// Returns the keys of the unsaved frames with an open attempt, ascending.
+inline std::vector<FrameKey> list_building_frames(const ClusterState& state) {
+  std::vector<FrameKey> keys;
+  for (const ReceiverRecord& receiver : state.receivers) {
+    for (const OpenAttempt& attempt : receiver.open_attempts) {
+      if (!attempt.is_saved) keys.push_back(attempt.key);
+    }
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
 }  // namespace tfb

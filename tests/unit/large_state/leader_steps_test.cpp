@@ -4,6 +4,7 @@
 #include "scheduler/assignment/turn_queue.h"
 #include "scheduler/copies/waiting_frames.h"
 #include "scheduler/leader/cluster_summary.h"
+#include "scheduler/runs/exclusion_monitor.h"
 
 namespace tfb {
 namespace {
@@ -32,6 +33,18 @@ TEST(LeaderStepsTest, ChoiceOfAReceiverReadsNoRecordOfAHeldFrame) {
     turns.update_receiver(ReceiverId{0}, now);
     ASSERT_TRUE(turns.choose_receiver(64, {.attempts_per_hz = 1}, now));
   }
+}
+
+TEST(LeaderStepsTest, SearchForFailedSendersReadsNoRecordOfAHeldFrame) {
+  ClusterState state = make_large_cluster(2, 1);
+  save_frames(state, {0, 99}, ReceiverId{0});
+  state.frames.clear();
+  const Timing timing;
+  FarmMonitor farm(timing);
+  report_credit(state, farm, ReceiverId{0}, kNow);
+  FrameTracker tracker(state, state.partitions[0], timing);
+  tracker.begin_run(kNow);
+  EXPECT_THAT(ExclusionMonitor(state, tracker, farm).update_failures(kNow), testing::IsEmpty());
 }
 
 class WaitScanTest : public testing::Test {
