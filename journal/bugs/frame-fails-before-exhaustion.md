@@ -1,11 +1,14 @@
-# Open: a simulated frame fails before the history check counts it as exhausted
+# The history check missed a worker exit of a frame that returned to its former slot
 
 **Found by:** A sweep of about 7,000 seeds of the simulator's `extents` profile.
 
-**How it showed:** Seed 50206523 ends with "P7: frame ... fails, but is not exhausted". The frame crashes every worker that gets it.
-It moves from a retiring receiver to a second one, is exhausted there, moves back, and fails.
+**How it showed:** Seed 50206523 ended with "P7: frame ... fails, but is not exhausted".
 
-**Cause:** Not traced. A frame now keeps its refetch counts across a move, and the history check may count them differently.
-It is not known which of the two is wrong.
+**Cause:** The check was wrong. One worker exits with the frame on receiver 1, which is then retired. Three exit on receiver 0, and the frame
+moves as exhausted to receiver 1, which has returned with its slot and that slot's count. Two more exit there. That makes three on each of two
+receivers, as P7 requires. The check began its count again at the move, and so had two.
 
-**Tests:** `simulation_known_issue_failure_before_exhaustion`, as an expected failure.
+**Fix:** The check also counts the exits on each receiver, until the frame leaves that one as exhausted. It requires `max_delivery_count` of
+them, as before.
+
+**Tests:** `simulation_exhausted_frame_returns_to_its_former_slot`.

@@ -41,6 +41,7 @@ add_seed_test(requeued_frames_without_a_copy severe 43021159)
 add_seed_test(spare_copy_of_an_exhausted_frame extents 4010459)
 add_seed_test(claim_replaces_a_fetch extents 4011665)
 add_seed_test(exhausted_frame_on_an_old_disk extents 4000019)
+add_seed_test(exhausted_frame_returns_to_its_former_slot extents 50206523)
 add_seed_test(only_receiver_in_backoff runs 73100188)
 add_seed_test(only_receiver_with_dead_connections runs 73200302)
 add_seed_test(late_sender_after_an_unknown_release recovery 320816)
@@ -106,8 +107,6 @@ if(NOT TFB_SANITIZERS)
                   --profile extents --seed 50204378)
   add_known_issue(timeout_beside_healthy_receivers "P3: frame [0-9/]+ timed out, while healthy"
                   --profile extents --seed 6100297)
-  add_known_issue(failure_before_exhaustion "P7: frame [0-9/]+ fails, but is not exhausted"
-                  --profile extents --seed 50206523)
   add_known_issue(drop_with_jobs "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile jobs --seed 6100380)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs

@@ -79,7 +79,9 @@ struct FrameHistory {
   // From reconstruction.
   std::uint32_t delivery_count = 0;
   std::uint32_t holder_count = 0;
-  DeliveryHistory counted_deliveries;       // On all receivers, since its last move as exhausted.
+  DeliveryHistory counted_deliveries;  // On all receivers, since its last move as exhausted.
+  // By receiver index, since it left that receiver as exhausted. A slot keeps its own count.
+  std::map<std::size_t, std::uint32_t> crash_counts;
   std::set<std::size_t> exhausted_indexes;  // The receivers that it has left as exhausted.
   bool has_unmarked_delivery = false;
   bool is_reconstructed = false;

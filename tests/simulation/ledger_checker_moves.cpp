@@ -22,7 +22,9 @@ bool is_exhausted(const DeliveryHistory& deliveries) {
 
 // An old disk can bring back the slot, with its counts, of a frame that has left as exhausted.
 bool is_exhausted_on_owner(const FrameHistory& frame) {
+  const auto own = frame.crash_counts.find(frame.owner_index.value());
   return is_exhausted(frame.counted_deliveries) ||
+         (own != frame.crash_counts.end() && own->second >= ReceiverOptions{}.max_delivery_count) ||
          (frame.is_copy_destroyed && frame.exhausted_indexes.contains(frame.owner_index.value()));
 }
 
@@ -86,6 +88,7 @@ void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool 
   if (frame.is_move_of_exhausted_frame) {
     frame.exhausted_indexes.insert(*frame.owner_index);
     frame.counted_deliveries = {};
+    frame.crash_counts.erase(*frame.owner_index);
   }
   require_property(frame.is_copy_destroyed || (frame.holder_count == 0 && !frame.is_reconstructed),
                    "P2: {} moves, but a worker holds it or has released it", key);

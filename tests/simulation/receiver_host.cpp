@@ -274,7 +274,10 @@ void ReceiverHost::finish_reconstruction(SlotIndex slot_index, bool is_worker_lo
                                    is_worker_lost ? "exits holding" : "releases", slot.key);
   --busy_worker_count_;
   --frame.holder_count;
-  frame.counted_deliveries.crash_count += is_worker_lost && get_process() != nullptr ? 1 : 0;
+  if (is_worker_lost && get_process() != nullptr) {
+    ++frame.counted_deliveries.crash_count;
+    ++frame.crash_counts[index_];
+  }
   frame.is_reconstructed |= !is_worker_lost;
   slot.state = is_worker_lost ? SlotState::kSealed : SlotState::kReleased;
   if (ReceiverProcess* process = get_receiver_process()) {
