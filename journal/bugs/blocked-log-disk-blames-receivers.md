@@ -1,4 +1,4 @@
-# Open: with blocked log disks on a majority, drops blame the receivers
+# With blocked log disks on a majority, drops blamed the receivers
 
 **Found by.** An independent tester, a model.
 
@@ -9,7 +9,13 @@ nothing. Afterwards the ledger had `no_credit` and `transfer_timeout` beside emp
 **Cause.** `run_leader_tasks` judges the quorum by heartbeats, never by commit progress. The leader goes on deciding in its uncommitted
 state, where its assignments use up all credit, and commits those drops later.
 
-**Fix.** None yet. Try to count a replica for the quorum only while its log writes complete, so that the leader steps down. The limit
-must tolerate a disk that is only slow.
+**Fix.** Each replica states whether a log write has been pending for half of the frame deadline, plus twice the duration of its previous
+write. A leader without a quorum of other replicas abandons its term: it serves nothing, and the decisions that it has not submitted are
+discarded. When a quorum can write again, a new term begins.
 
-**Tests.** `test_only_replica_reports_no_majority_while_its_disk_is_blocked`, an expected failure. It covers the status, not the drop reasons.
+It keeps Raft's leadership meanwhile. A step-down would start elections that cannot commit, and after 60 of them a recovery; the library
+also lets no only voter step down. The second term of the timeout keeps a disk that is always slow from ending every term.
+
+**Cost.** A stall of a majority's disks for over 1.15 s costs an election. A shorter one is not detected, and its drops keep their reasons.
+
+**Tests.** `BlockedQuorumTest`, `BlockedDiskTest`, and `test_only_replica_reports_no_majority_while_its_disk_is_blocked`. None checks the drop reasons.

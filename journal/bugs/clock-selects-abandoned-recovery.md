@@ -1,4 +1,4 @@
-# Open: wall clocks order two forced recoveries, so an abandoned one can end the serving replicas
+# Wall clocks ordered two forced recoveries, so an abandoned one could end the serving replicas
 
 **Found by.** An independent tester, a model.
 
@@ -9,8 +9,13 @@ committed `frame_saved` records and a drain. No frame was lost.
 **Cause.** `is_newer` in `src/consensus/recovery.cpp` compares `unix_time` first, even against a recovery that a majority has adopted.
 [That order](several-forced-replicas.md) was chosen for recoveries that do not know of each other.
 
-**Fix.** None yet. Try to store that a majority has adopted a recovery, and prefer it to one that has neither been adopted nor
-continues it. The time then decides only the other cases.
+**Fix.** Each replica states the support of its recovery: a majority that is in contact and has its entries, a majority that has joined
+its membership earlier, or neither. Both follow from the log and the peers' statuses, so the stored format is unchanged. A recovery that
+continues another still replaces it. Of two that do not know of each other, a present majority wins. One that has had a majority waits beside
+a later one that has not, until either has a present majority. The clocks decide only the other cases.
 
-**Tests.** `test_abandoned_recovery_with_a_later_time_ends_no_serving_replica`, an expected failure. It changes no clock: it forces the
-abandoned replica last, which stores the same order of times. It passes in the opposite order.
+**Rejected.** To let a former majority win at once. If that majority is lost and an operator forces the third replica, one returning member
+would end the cluster that has replaced it.
+
+**Tests.** `CompetingRecoveryTest`, and `test_abandoned_recovery_with_a_later_time_ends_no_serving_replica`. That changes no clock: it forces
+the abandoned replica last, which stores the same order of times.

@@ -10,6 +10,7 @@
 #include "consensus/log_applier.h"
 #include "consensus/recovery.h"
 #include "consensus/stall_meter.h"
+#include "consensus/write_monitor.h"
 
 namespace tfb {
 namespace {
@@ -55,7 +56,7 @@ class Consensus::Implementation : public RaftTransport {
     if (const auto* status = std::get_if<PeerStatus>(&message->body)) {
       // The survivor of the previous recovery may have added even an idle id to its membership.
       const bool may_be_member = !is_idle_ || get_forced_recovery_term() != 0;
-      if (adopt_forced_recovery(log_, *status, applier_.get_applied_entry().index)) {
+      if (adopt_forced_recovery(log_, peers_, *status, applier_.get_applied_entry().index)) {
         is_id_obsolete_ |= may_be_member;
       }
       if (is_idle_) check_lineage(log_, peers_);
@@ -83,6 +84,7 @@ class Consensus::Implementation : public RaftTransport {
   void complete_writes(std::uint64_t sequence, TimePoint now) {
     begin_input(now);
     log_.complete_writes(sequence);
+    write_monitor_.record_completion(clock_.get_time());
     raft_->record_durable_index();
     end_input();
   }
@@ -127,7 +129,7 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   bool is_leader() const {
-    return raft_->is_leader() &&
+    return raft_->is_leader() && !is_term_abandoned() &&
            applier_.get_applied_entry().index >= raft_->get_first_index_of_term();
   }
 
@@ -145,8 +147,16 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   std::optional<ReplicaIndex> get_leader_index() const {
-    if (!raft_->is_leader()) return election_timer_.get_leader_index(get_term());
-    return is_electable() ? std::optional(options_.replica_index) : std::nullopt;
+    if (raft_->is_leader()) {
+      if (!is_electable() || is_term_abandoned()) return std::nullopt;
+      return options_.replica_index;
+    }
+    const auto leader = election_timer_.get_leader_index(get_term());
+    const bool is_abandoned = std::ranges::any_of(peers_.get_peers(), [&](const PeerReplica& peer) {
+      return peer.index == leader && peer.header.term == get_term() &&
+             peer.status.is_term_abandoned;
+    });
+    return is_abandoned ? std::nullopt : leader;
   }
 
   Duration get_leader_stall_time() {
@@ -169,10 +179,12 @@ class Consensus::Implementation : public RaftTransport {
       return member != nullptr && member->is_voter;
     };
     std::vector<ConsensusMember> members(options_.replica_count);
-    members[options_.replica_index] = {.is_voter = is_voter(id_), .is_reachable = true};
+    members[options_.replica_index] = {
+        .is_voter = is_voter(id_), .is_reachable = true, .is_disk_blocked = is_disk_blocked()};
     for (const PeerReplica& peer : peers_.get_peers()) {
       members[peer.index] = {is_voter(peer.header.source), peers_.is_reachable(peer),
-                             raft_->is_leader() ? count_lag_entries(peer, *raft_, log_) : 0};
+                             raft_->is_leader() ? count_lag_entries(peer, *raft_, log_) : 0,
+                             peers_.is_reachable(peer) && peer.status.is_disk_blocked};
     }
     return members;
   }
@@ -290,10 +302,11 @@ class Consensus::Implementation : public RaftTransport {
 
   void run_periodic_tasks() {
     heartbeat_time_ = clock_.get_time() + options_.timing.heartbeat_period;
+    if (!log_.has_pending_writes()) write_monitor_.record_idle(clock_.get_time());
     if (raft_->is_leader()) {
       run_leader_tasks();
     } else {
-      quorum_time_ = fast_link_time_ = clock_.get_time();
+      writable_time_ = quorum_time_ = fast_link_time_ = clock_.get_time();
     }
     const bool needs_recovery =
         !is_idle_ && recovery_trigger_.check_recovery_needed(is_electable(), raft_->is_leader());
@@ -312,6 +325,14 @@ class Consensus::Implementation : public RaftTransport {
         kQuorumLossTimeoutCount * options_.timing.election_timeout) {
       return step_down(0);
     }
+    // The leader's uncommitted decisions would blame other nodes for the wait, so its term ends.
+    if (has_writable_quorum()) {
+      writable_time_ = clock_.get_time();
+      if (is_term_abandoned()) return end_abandoned_term();
+    } else if (clock_.get_time() - writable_time_ >=
+               kQuorumLossTimeoutCount * options_.timing.election_timeout) {
+      abandoned_term_ = get_term();
+    }
     if (raft_->get_commit_index() > log_.get_durable_index() + kMaxUnwrittenEntryCount) {
       return step_down(kAbstentionTimeoutCount);
     }
@@ -325,6 +346,14 @@ class Consensus::Implementation : public RaftTransport {
     }
     advance_membership(*raft_, id_, peers_, log_);
     raft_->send_heartbeats();
+  }
+
+  // The library lets no only voter step down.
+  void end_abandoned_term() {
+    if (count_voters(raft_->get_membership()) > 1) return step_down(0);
+    if (log_.has_pending_writes()) return raft_->send_heartbeats();
+    log_.raise_term(get_term() + 1);
+    restart_raft(/*may_have_voted=*/true);
   }
 
   void step_down(int abstention_timeout_count) {
@@ -379,6 +408,26 @@ class Consensus::Implementation : public RaftTransport {
 
   bool is_electable() const { return peers_.has_quorum(raft_->get_membership(), id_); }
 
+  bool is_disk_blocked() const {
+    return log_.has_pending_writes() && write_monitor_.is_overdue(clock_.get_time());
+  }
+
+  bool is_term_abandoned() const { return raft_->is_leader() && abandoned_term_ == get_term(); }
+
+  bool has_writable_quorum() const {
+    const Membership membership = raft_->get_membership();
+    const auto can_write = [&](const Member& member) {
+      if (!member.is_voter) return false;
+      if (member.id == id_) return !is_disk_blocked();
+      return std::ranges::any_of(peers_.get_peers(), [&](const PeerReplica& peer) {
+        return peer.header.source == member.id && peers_.is_reachable(peer) &&
+               !peer.status.is_disk_blocked;
+      });
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(membership, can_write),
+                                  get_quorum_size(count_voters(membership)));
+  }
+
   // A leader announces the work that grows with the state, so that it is not taken for a pause.
   Duration get_busy_time() const {
     if (!raft_->is_leader()) return {};
@@ -399,7 +448,10 @@ class Consensus::Implementation : public RaftTransport {
                       .earlier_forced_recoveries = log_.get_metadata().earlier_forced_recoveries,
                       .lineage = log_.get_committed_lineage(),
                       .send_time = clock_.get_time(),
-                      .quorum_round_trip = peers_.find_quorum_round_trip()};
+                      .quorum_round_trip = peers_.find_quorum_round_trip(),
+                      .recovery_support = get_recovery_support(log_, peers_),
+                      .is_disk_blocked = is_disk_blocked(),
+                      .is_term_abandoned = is_term_abandoned()};
     for (const PeerReplica& peer : peers_.get_peers()) {
       status.echo_time =
           peer.header.source != RaftId{} ? std::optional(peer.status.send_time) : std::nullopt;
@@ -445,6 +497,9 @@ class Consensus::Implementation : public RaftTransport {
   TimePoint status_time_ = kLongAgo;  // Of the latest send_status, in real time.
   Duration quorum_time_{};
   Duration fast_link_time_{};
+  WriteMonitor write_monitor_{options_.timing};
+  Duration writable_time_{};  // The latest with has_writable_quorum.
+  std::uint64_t abandoned_term_ = 0;
   bool was_leader_ = false;
   std::uint64_t last_term_ = 0;
 };

@@ -70,6 +70,7 @@ struct ConsensusMember {
   bool is_voter = false;
   bool is_reachable = false;
   std::uint64_t lag_entry_count = 0;
+  bool is_disk_blocked = false;
 };
 
 // Methods throw std::runtime_error if the log cannot be continued; the process must then exit.
@@ -112,7 +113,7 @@ class Consensus {
   // A random id of the latest recovery in this replica's log, committed or not, or 0.
   std::uint64_t get_recovery_id() const;
   // The leader, if this replica leads and is in contact with a quorum, or is in two-way contact
-  // with the leader. Contact ends after the election timeout.
+  // with the leader. Contact ends after the election timeout. Blocked disks form no quorum.
   std::optional<ReplicaIndex> get_leader_index() const;
   // How much longer than usual the leader, also this replica, may stall for its lack of CPU.
   Duration get_leader_stall_time() const;

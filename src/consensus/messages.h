@@ -20,6 +20,14 @@ struct ProposalId {
   bool operator==(const ProposalId&) const = default;
 };
 
+// How many replicas have continued a forced recovery. It orders two that do not know of each other.
+enum class RecoverySupport : std::uint8_t {
+  kMinority,
+  kFormerMajority,   // A majority has joined its membership.
+  kPresentMajority,  // A majority that is in contact has its entries.
+  kCount,
+};
+
 // Sent to every peer in each heartbeat period.
 struct PeerStatus {
   EntryId last_entry;
@@ -35,6 +43,9 @@ struct PeerStatus {
   Duration send_time{};                       // On the source's ActiveClock.
   std::optional<Duration> echo_time;          // The latest send_time from the destination.
   std::optional<Duration> quorum_round_trip;  // See PeerTable::find_quorum_round_trip.
+  RecoverySupport recovery_support{};         // Of forced_recovery.
+  bool is_disk_blocked = false;               // See WriteMonitor.
+  bool is_term_abandoned = false;  // It leads, but serves no longer: a quorum's disks are blocked.
 };
 
 // Asks an idle replica to take a new id for a recovery in the message's term.

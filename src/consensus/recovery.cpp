@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <set>
 #include <stdexcept>
 #include <tuple>
 #include <utility>
@@ -18,6 +19,24 @@ constexpr int kFailedElectionCount = 60;
 bool is_newer(const ForcedRecovery& left, const ForcedRecovery& right) {
   return std::tie(left.unix_time, left.term, left.last_kept_entry) >
          std::tie(right.unix_time, right.term, right.last_kept_entry);
+}
+
+// The clocks decide only if the replicas do not. A recovery that has lost its majority waits beside
+// a later one until either has a majority, because the later one may be its replacement.
+bool is_replaced(const RaftLog& log, const PeerTable& peers, const PeerStatus& status) {
+  const ConsensusMetadata& metadata = log.get_metadata();
+  const ForcedRecovery& own = metadata.forced_recovery;
+  const ForcedRecovery& other = status.forced_recovery;
+  if (other == own || other.term == 0 ||
+      std::ranges::count(metadata.earlier_forced_recoveries, other) > 0) {
+    return false;
+  }
+  if (own.term == 0 || std::ranges::count(status.earlier_forced_recoveries, own) > 0) return true;
+  const RecoverySupport own_support = get_recovery_support(log, peers);
+  if (own_support > status.recovery_support) return false;
+  if (status.recovery_support == RecoverySupport::kPresentMajority)
+    return own_support != RecoverySupport::kPresentMajority;
+  return is_newer(other, own);
 }
 
 void check_continuation(const RaftLog& log, const ForcedRecovery& recovery,
@@ -159,8 +178,28 @@ bool can_resume_id(const RaftLog& log, const RestartRecord& record, ReplicaIndex
          find_member(log.find_latest_membership(), record.id) != nullptr;
 }
 
-bool adopt_forced_recovery(RaftLog& log, const PeerStatus& status, std::uint64_t applied_index) {
-  if (!is_newer(status.forced_recovery, log.get_metadata().forced_recovery)) return false;
+RecoverySupport get_recovery_support(const RaftLog& log, const PeerTable& peers) {
+  const ForcedRecovery& recovery = log.get_metadata().forced_recovery;
+  if (recovery.term == 0) return RecoverySupport::kMinority;
+  const bool has_entries = log.get_last_entry().term >= recovery.term;
+  std::size_t present_count = has_entries ? 1 : 0;
+  for (const PeerReplica& peer : peers.get_peers()) {
+    present_count += peers.is_reachable(peer) && peer.status.forced_recovery == recovery &&
+                     peer.status.last_entry.term >= recovery.term;
+  }
+  const std::size_t quorum_size = get_quorum_size(peers.get_replica_count());
+  if (present_count >= quorum_size) return RecoverySupport::kPresentMajority;
+  if (!has_entries) return RecoverySupport::kMinority;
+  std::set<ReplicaIndex> member_indexes;
+  for (const Member& member : log.find_latest_membership())
+    member_indexes.insert(get_replica_index(member.id));
+  return member_indexes.size() >= quorum_size ? RecoverySupport::kFormerMajority
+                                              : RecoverySupport::kMinority;
+}
+
+bool adopt_forced_recovery(RaftLog& log, const PeerTable& peers, const PeerStatus& status,
+                           std::uint64_t applied_index) {
+  if (!is_replaced(log, peers, status)) return false;
   ConsensusMetadata metadata = log.get_metadata();
   check_continuation(log, status.forced_recovery, applied_index);
   const std::vector<ForcedRecovery>& earlier = status.earlier_forced_recoveries;

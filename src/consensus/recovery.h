@@ -71,10 +71,13 @@ class RecoveryTrigger {
 // True if `log` has all that `record.id` acknowledged, so that this process may continue that id.
 bool can_resume_id(const RaftLog& log, const RestartRecord& record, ReplicaIndex replica_index);
 
-// Stores the peer's forced recoveries and returns true if its latest is newer than the known one.
+RecoverySupport get_recovery_support(const RaftLog& log, const PeerTable& peers);
+
+// Stores the peer's forced recoveries and returns true if its latest replaces the known one.
 // Throws std::runtime_error if `log` has entries that one of them lacked, because the ledger beside
 // this log may have their records, or if one has discarded an entry up to `applied_index`.
-bool adopt_forced_recovery(RaftLog& log, const PeerStatus& status, std::uint64_t applied_index);
+bool adopt_forced_recovery(RaftLog& log, const PeerTable& peers, const PeerStatus& status,
+                           std::uint64_t applied_index);
 
 // For an idle replica. Throws std::runtime_error if `log` is of another history than the leader's,
 // or, while all replicas are reachable, than that of most peers which have a log.

@@ -53,7 +53,7 @@ struct ForcedRecovery {
   EntryId last_kept_entry;  // A log that ends after it has entries that the survivor lacked.
   // The entries from it to last_kept_entry are discarded, because they may be uncommitted.
   std::optional<std::uint64_t> first_discarded_index;
-  // Of the command, and above that of each earlier recovery of this log. Of two, the later holds.
+  // Of the command, and above that of each earlier recovery of this log. See RecoverySupport.
   std::chrono::microseconds unix_time{};
   bool operator==(const ForcedRecovery&) const = default;
 };

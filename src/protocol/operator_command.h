@@ -208,6 +208,7 @@ struct ReplicaSummary {
   bool is_voter = false;
   bool is_reachable = false;
   std::uint64_t lag_entry_count = 0;
+  bool is_disk_blocked = false;  // A write of its log is overdue.
 };
 
 struct OutcomeCounts : std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kCount)> {

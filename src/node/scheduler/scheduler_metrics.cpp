@@ -192,7 +192,7 @@ void add_waiting_metrics(const WaitReport& waits, MetricsPage& page) {
 void add_leader_metrics(const ClusterConfig& config, const ClusterStatus& status,
                         MetricsPage& page) {
   const auto is_available = [](const ReplicaSummary& replica) {
-    return replica.is_voter && replica.is_reachable;
+    return replica.is_voter && replica.is_reachable && !replica.is_disk_blocked;
   };
   const std::ptrdiff_t majority_count = std::ssize(status.replicas) / 2 + 1;
   page.add_gauge(

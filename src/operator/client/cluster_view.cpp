@@ -53,6 +53,12 @@ bool ClusterView::is_rejected() const {
   return find_best_status() == nullptr && std::ranges::any_of(replicas, has_rejected);
 }
 
+bool ClusterView::is_disk_blocked(ReplicaIndex index) const {
+  const auto& status = replicas.at(index).status;
+  const std::vector<ReplicaSummary>& members = (status ? status->cluster : get_status()).replicas;
+  return index < members.size() && members[index].is_disk_blocked;
+}
+
 std::string ClusterView::describe_replicas() const {
   std::vector<std::string> parts;
   for (const ReplicaView& replica : replicas) {

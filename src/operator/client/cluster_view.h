@@ -26,6 +26,8 @@ struct ClusterView {
   // The state of the cluster is then unknown.
   bool is_rejected() const;
   // Names each replica and its state, for an error message.
+  // By the replica's own status, or by the best one.
+  bool is_disk_blocked(ReplicaIndex index) const;
   std::string describe_replicas() const;
 };
 

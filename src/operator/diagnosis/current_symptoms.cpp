@@ -37,6 +37,7 @@ class StatusReader {
       const auto& status = view_.replicas[index].status;
       if (!status) unreachable.push_back(node);
       if (status && status->ledger.is_disk_full) add_symptom(FaultCause::kDiskFull, {node}, now_);
+      if (view_.is_disk_blocked(index)) add_symptom(FaultCause::kDiskBlocked, {node}, now_);
       if (status && status->ledger.missing_record_count > 0 && !status->ledger.is_copying) {
         add_symptom(FaultCause::kLedgerIncomplete, {node}, start_time_);
       }

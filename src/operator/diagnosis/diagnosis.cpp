@@ -34,6 +34,8 @@ constexpr CauseText kCauseTexts[] = {
     {"network", "replica_path", "Both replicas answer, but the leader does not reach the other."},
     {"scheduler", "disk_full",
      "The replica's disk is full: its ledger falls behind, and it exits when its log must grow."},
+    {"scheduler", "disk_blocked",
+     "The replica's log writes do not complete, so it counts for no majority. Check its disk."},
     {"sender", "sender_down", "Its connections closed: the process ended or restarted."},
     {"sender", "sender_silent", "The sender is paused, or its host is down or cut off."},
     {"network", "leader_path", "Their reports reach the leader only through other replicas."},

@@ -16,6 +16,7 @@ enum class FaultCause : std::uint8_t {
   kReplicaUnreachable,
   kReplicaPath,
   kDiskFull,
+  kDiskBlocked,
   kSenderDown,
   kSenderSilent,
   kLeaderPath,

@@ -61,6 +61,7 @@ Json describe_replica(const ClusterView& view, ReplicaIndex index) {
           {"missing_record_count",
            replica.status ? Json(replica.status->ledger.missing_record_count) : Json()},
           {"is_disk_full", replica.status && replica.status->ledger.is_disk_full},
+          {"is_disk_blocked", view.is_disk_blocked(index)},
           {"error", replica.status ? Json() : Json(replica.error)}};
 }
 
@@ -320,7 +321,7 @@ Json describe_replicas(const ClusterView& view) {
   std::size_t voter_count = 0;
   for (ReplicaIndex index = 0; index < view.replicas.size(); ++index) {
     const Json& role = replicas.emplace_back(describe_replica(view, index))["role"];
-    voter_count += role == "leader" || role == "follower";
+    voter_count += (role == "leader" || role == "follower") && !view.is_disk_blocked(index);
   }
   const auto leader_index = view.get_leader_index();
   const std::size_t majority = view.replicas.size() / 2 + 1;

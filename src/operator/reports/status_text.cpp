@@ -107,6 +107,8 @@ std::string format_status(const Json& status) {
   for (const Json& replica : status["replicas"]) {
     if (replica["is_disk_full"] == true)
       text += fill_template("            {name}: DISK FULL\n", replica);
+    if (replica["is_disk_blocked"] == true)
+      text += fill_template("            {name}: DISK BLOCKED\n", replica);
     if (replica["role"] == "leader" || replica["role"] == "follower") continue;
     text += fill_template("            {name}: {role} ({error})\n", replica);
   }

@@ -4,9 +4,7 @@ import contextlib
 import subprocess
 import time
 
-import pytest
 from cluster_harness import wait_until
-from known_issues import KnownIssueError
 from local_cluster import RECEIVERS, SCHEDULERS
 
 DETECTION_TIME_S = 3
@@ -41,8 +39,6 @@ def poll_statuses(cluster):
         yield cluster.run_json("status", exit_status=None)
 
 
-# See journal/bugs/blocked-log-disk-blames-receivers.md.
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="heartbeats alone prove a quorum")
 def test_only_replica_reports_no_majority_while_its_disk_is_blocked(unstarted_cluster):
     cluster, name = unstarted_cluster, SCHEDULERS[0]
     cluster.replace_in_cluster_file("scheduler-[0-2]", name)
@@ -54,15 +50,16 @@ def test_only_replica_reports_no_majority_while_its_disk_is_blocked(unstarted_cl
     cluster.wait_for_status(lambda status: status["receivers"]["ready"] == 1)
 
     with block_log_syncs(cluster, name):
-        if any(status.get("has_majority") for status in poll_statuses(cluster)):
-            raise KnownIssueError(f"has_majority=true after {DETECTION_TIME_S} s without a commit")
+        assert not any(status.get("has_majority") for status in poll_statuses(cluster))
+    cluster.wait_for_status(lambda status: status["receivers"]["draining"] == 1)
 
 
-# See journal/bugs/blocked-replica-counts-as-spare.md.
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="every reachable voter counts")
 def test_follower_with_a_blocked_disk_is_no_spare_replica(operator_cluster):
     cluster = operator_cluster
-    with block_log_syncs(cluster, cluster.list_followers()[0]):
-        if any(status.get("tolerated_failure_count") == 1 for status in poll_statuses(cluster)):
-            raise KnownIssueError(f"tolerated_failure_count=1 after {DETECTION_TIME_S} s")
+    name = cluster.list_followers()[0]
+    with block_log_syncs(cluster, name):
+        assert all(status.get("tolerated_failure_count") != 1 for status in poll_statuses(cluster))
         cluster.wait_for_status(lambda status: status["has_majority"])
+        findings = cluster.run_json("diagnose", exit_status=None)["findings"]
+        assert ("disk_blocked", [name]) in [(found["cause"], found["nodes"]) for found in findings]
+    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)

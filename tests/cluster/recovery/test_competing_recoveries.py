@@ -2,14 +2,10 @@
 
 import signal
 
-import pytest
 from cluster_harness import wait_until
-from known_issues import KnownIssueError
 from local_cluster import RECEIVERS, SCHEDULERS
 
 
-# See journal/bugs/clock-selects-abandoned-recovery.md.
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="wall clocks order the recoveries")
 def test_abandoned_recovery_with_a_later_time_ends_no_serving_replica(operator_cluster, tmp_path):
     cluster = operator_cluster
     abandoned, survivor, replacement = SCHEDULERS
@@ -30,7 +26,5 @@ def test_abandoned_recovery_with_a_later_time_ends_no_serving_replica(operator_c
     exited_names = wait_until(
         lambda: [name for name in SCHEDULERS if cluster.nodes[name].poll() is not None]
     )
-    if abandoned not in exited_names and "a forced recovery continued from" in log_file.read_text():
-        raise KnownIssueError(f"{exited_names=}")
-    assert exited_names == [abandoned]
+    assert exited_names == [abandoned], log_file.read_text()
     cluster.wait_for_status(lambda status: status["receivers"]["draining"] == 1)

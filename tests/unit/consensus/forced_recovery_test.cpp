@@ -84,6 +84,56 @@ TEST_F(RepeatedRecoveryTest, OfTwoForcedReplicasTheEarlierExits) {
   EXPECT_TRUE(get_replica(1).consensus->is_leader());
 }
 
+class CompetingRecoveryTest : public RepeatedRecoveryTest {
+ protected:
+  // Replica 2 is forced last by the clocks, but only 0 and 1 are started.
+  void SetUp() override {
+    RepeatedRecoveryTest::SetUp();
+    stop_cluster();
+    get_replica(2).disk.metadata.term += 1000;
+    prepare_forced_recovery(get_replica(2).disk, {.unix_time = 60s});
+    force_replica(0, {.unix_time = 1s});
+    get_replica(1).start_process();
+    cluster_.run_for(500ms);
+    cluster_.is_checking_application = false;
+  }
+
+  // The terms of the two recoveries differ, so the error identifies the replica.
+  void expect_exit(ReplicaIndex index) {
+    std::string message;
+    try {
+      cluster_.run_for(1s);
+    } catch (const std::runtime_error& error) {
+      message = error.what();
+    }
+    EXPECT_THAT(message, HasSubstr("the consensus log ends at term=" +
+                                   std::to_string(get_replica(index).disk.get_last_entry().term)));
+  }
+};
+
+TEST_F(CompetingRecoveryTest, LaterRecoveryYieldsToOneThatHasAMajority) {
+  get_replica(2).start_process();
+  expect_exit(2);
+}
+
+TEST_F(CompetingRecoveryTest, RecoveryThatHasHadAMajorityWaitsForIt) {
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).stop_process();
+  for (const ReplicaIndex index : {0, 2}) get_replica(index).start_process();
+  cluster_.run_for(1s);
+  get_replica(1).start_process();
+  expect_exit(2);
+}
+
+TEST_F(CompetingRecoveryTest, RecoveryThatHasLostItsMajorityYieldsToItsReplacement) {
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).stop_process();
+  get_replica(1).disk = {};
+  get_replica(1).restart_record = {};
+  for (const ReplicaIndex index : {0, 2}) get_replica(index).start_process();
+  cluster_.run_for(1s);
+  get_replica(1).start_process();
+  expect_exit(0);
+}
+
 // Both lead the same term, which the simulated cluster does not allow, so the test drives them.
 TEST_F(RepeatedRecoveryTest, OfTwoReplicasThatAreForcedFromEqualLogsOneExits) {
   stop_cluster();

@@ -40,6 +40,11 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
   bool is_paused() const;
   // Runs `input` now, or after a pause, unless this process stops first.
   void deliver_input(std::function<void()> input);
+  // Unlike a change of is_disk_stalled, it resumes without a further write.
+  void set_disk_stalled(bool is_stalled) {
+    is_disk_stalled = is_stalled;
+    start_sync();
+  }
   void run_due_inputs();
   TimePoint get_next_deadline() const;
 
