@@ -1,29 +1,35 @@
-# A save that only an absent receiver knows (open)
+# The senders released a frame whose save only an absent receiver knew
 
-**Found by:** the manual lists it as a limit. [recovery-with-absent-receiver.md](recovery-with-absent-receiver.md) has the cases that are fixed.
+**Found by:** the manual listed it as a limit. [recovery-with-absent-receiver.md](recovery-with-absent-receiver.md) has the related cases.
 
-**How it shows:** A recovery loses a save that no sender has recorded, and its receiver is absent. The senders release their pieces as
-`unknown`, so that receiver has the only copy. If the senders have also lost their record of the attempt, the frame is built again, and may
-be delivered twice.
+**How it showed:** A recovery loses a save that no sender has recorded, and its receiver is absent. The senders released their pieces as
+`unknown`, so that receiver had the only copy.
 
-**No protocol removes both effects.** The present nodes have the same state in three histories:
+**Cause:** The present nodes have the same state in three histories:
 
 1. The attempt never completed.
 2. It was saved, and the receiver has delivered the frame.
 3. It was saved, and the receiver is destroyed before a delivery.
 
-To deliver the frame from the pieces is a second delivery in 2. Not to deliver it loses it in 3. To wait for the receiver never ends in 3,
-and one held piece stops a readout's ring. After a rollback that no present node can notice, history 1 is also an ordinary receiver failure,
-in which the frame must get an outcome within 2 s and the pieces must be freed.
+The restoration chose the answer that loses the frame in 3. The first analysis called that unavoidable, because a delivery is the second
+one in 2. But a marked redelivery is within the promises, and a loss is not.
 
-**What is possible, and not built.** After a *forced* recovery, each sender could write its sent pieces with the outcome `unknown` to files,
-which would turn the loss in 3 into manual work. The present `quarantine_piece` does not suit that:
+**Fix:** Before it plans, the leader asks each sender for the pieces of open attempts that it has sent completely and still holds, with
+their checksums. If every sender of a frame has one, no readout has been told of a drop, and the pieces are a whole copy. The leader
+computes the digest from them and restores an ordinary saved frame. A receiver fetches it and marks the delivery. The absent receiver's copy
+has the same digest, so it is attached or deleted when it returns.
 
-- Every forced recovery under load would write the frames in transfer, by the sizing about 90 pieces of 9 MB on each sender, in its event
-  loop. A full data directory ends the sender at every start.
-- No command builds a frame from such files.
-- A sender cannot tell this `unknown` from that of an archived run or a provisional stop.
+| Rejected | Why |
+|---|---|
+| Restore every frame in transfer as saved | A sender that had not seen the attempt may have told its readout of a drop |
+| A frame that is saved only once its fetch succeeds | A third state for every reader of the ledger, and for backups |
+| Write the pieces to files | About 90 pieces of 9 MB in each sender's event loop, and no command builds a frame from them |
 
-A readout is never told `saved` for such a frame, unless its sender has lost the journal but kept the buffer.
+**Cost:** One more round trip in a restoration that has frames in transfer. A connected sender that does not answer delays it by up to
+3 s after a forced recovery, and by 0.5 s otherwise. Frames that were sent but not saved are now delivered, marked; they were `unknown`.
 
-**Test:** `SenderTest.KnownIssueSentPieceIsReleasedAlthoughAnAbsentReceiverMayHaveTheOnlyOtherCopy`, a strict expected failure.
+**Still open:** If one of the frame's senders is absent too, the others release their pieces as `unknown`. They cannot wait: the absent one
+may never return, and one held piece stops a ring. A sender lists at most 4,096 pieces, and only those whose attempt its journal has.
+
+**Tests:** `UnrecordedSaveTest`. The recovery profiles of the simulator accept such a save only if its digest is that of the sent pieces of
+one published frame. `SenderTest.KnownIssueSentPieceIsReleasedIfTheReceiverAndAnotherSenderAreAbsent` is the expected failure for the rest.

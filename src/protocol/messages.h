@@ -298,8 +298,9 @@ struct SnapshotReceipt {
   std::uint32_t part_count = 0;
 };
 
-using NodeMessage = std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver,
-                                 KnownPosition, OutcomeRequest, SummaryPart, SnapshotReceipt>;
+using NodeMessage =
+    std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver, KnownPosition,
+                 OutcomeRequest, SummaryPart, SnapshotReceipt, SentPieceReply>;
 
 // Of a partition's latest run, while its end is provisional.
 struct ProvisionalStop {
@@ -359,7 +360,7 @@ struct StatusOverdue {};
 
 using SenderMessage =
     std::variant<DecisionBatch, SenderSnapshot, PositionRequest, RegistrationRefused, OutcomeReply,
-                 SummaryRequest, StatusOverdue>;
+                 SummaryRequest, StatusOverdue, SentPieceRequest>;
 
 struct ListedFrame {
   FrameKey key;
@@ -446,6 +447,9 @@ struct HandoverReply {
   // The log has released these saved frames, and has no record of their reconstruction or failure.
   std::vector<FrameKey> lost_frames;
   AttemptId last_backup{UINT64_MAX};  // The reply says nothing about later ones.
+  // A retirement has dropped these from the log, and their frames have no other available copy. The
+  // process loads them into its slots. `backups` and `frames` have them too.
+  std::vector<ListedFrame> unlisted_backups;
 };
 
 using ReceiverMessage =

@@ -19,6 +19,25 @@ struct SummaryPart {
   HistorySummary summary;
 };
 
+// Asks for the pieces that may complete a frame whose save no sender has recorded.
+struct SentPieceRequest {
+  std::uint64_t request_id = 0;
+};
+
+// A held piece that has been sent completely, and has no outcome.
+struct SentPiece {
+  FrameKey key;
+  RunUid run_uid{};
+  std::uint64_t size_bytes = 0;
+  std::uint64_t checksum = 0;
+};
+
+struct SentPieceReply {
+  std::uint64_t request_id = 0;
+  std::string sender_name;
+  std::vector<SentPiece> pieces;  // Ascending, and at most kMaxPartFrameCount.
+};
+
 class SummarySplitter {
  public:
   explicit SummarySplitter(HistorySummary summary) : rest_(std::move(summary)) {}

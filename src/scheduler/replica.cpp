@@ -89,6 +89,9 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         [&](SummaryPart& part) {
                           return restorer_.receive_summary_part(connection, std::move(part), now);
                         },
+                        [&](SentPieceReply& reply) {
+                          return restorer_.receive_sent_pieces(connection, std::move(reply));
+                        },
                         [&](const SnapshotReceipt& receipt) {
                           committed_.get_stream().record_receipt(connection, receipt);
                           return true;
@@ -271,7 +274,8 @@ ClusterStatus Replica::get_status(TimePoint now) const {
   if (leader_)
     status.max_frame_age = std::max(status.max_frame_age, leader_->find_max_frame_age(now));
   for (const ConsensusMember& member : consensus_.get_members()) {
-    status.replicas.push_back({member.is_voter, member.is_reachable, member.lag_entry_count});
+    status.replicas.push_back(
+        {member.is_voter, member.is_reachable, member.lag_entry_count, member.is_disk_blocked});
   }
   return status;
 }

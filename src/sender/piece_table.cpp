@@ -795,6 +795,20 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   finish_piece(piece, outcome);
 }
 
+std::vector<SentPiece> PieceTable::list_sent_pieces(const HistorySummary& journal) const {
+  std::vector<SentPiece> sent_pieces;
+  for (const auto& [key, frame_bytes] : journal.assigned_frames) {
+    if (sent_pieces.size() == kMaxPartFrameCount) break;
+    if (!undecided_.contains(key)) continue;
+    const PublishedPiece& piece = pieces_.at(key).published;
+    const auto checksum = output_.find_checksum(piece.handle);
+    if (piece.kind == PieceKind::kData && checksum)
+      sent_pieces.push_back(
+          {key, journal.runs.get_run_uid(key.run_id), piece.size_bytes, *checksum});
+  }
+  return sent_pieces;
+}
+
 void PieceTable::quarantine_piece(const FrameIdentity& frame) {
   const auto entry = pieces_.find(frame.key);
   if (entry == pieces_.end() || entry->second.published.kind != PieceKind::kData ||

@@ -30,6 +30,8 @@ class PieceTable {
   // each recovered piece the key under which an earlier process has sent it, so that the facts of
   // `journal` apply to it even if the log has lost its series of runs.
   void restore_keys(const HistorySummary& journal);
+  // Of the frames that have an open attempt in `journal`.
+  std::vector<SentPiece> list_sent_pieces(const HistorySummary& journal) const;
   void quarantine_piece(const FrameIdentity& frame);
   // A piece without one of `outcomes` gets kUnknown.
   void remove_sent_pieces(RunId run_id, const OutcomeRanges& outcomes);

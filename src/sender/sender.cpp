@@ -88,6 +88,12 @@ class Sender::Implementation {
     output_.send_to_replica(replica, encode(NodeMessage{std::move(part)}));
   }
 
+  void send_sent_pieces(ReplicaIndex replica, const SentPieceRequest& request) {
+    SentPieceReply reply{request.request_id, options_.profile.name,
+                         table_.list_sent_pieces(journal_.get_summary())};
+    output_.send_to_replica(replica, encode(NodeMessage{std::move(reply)}));
+  }
+
   void receive_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
     const EpochId epoch_id = snapshot.summary.lineage.epoch_id;
     if (!journal_.can_follow(snapshot) ||
@@ -442,6 +448,10 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
   }
   if (const auto* request = std::get_if<SummaryRequest>(&*decoded)) {
     implementation_->send_summary_part(replica, *request);
+    return true;
+  }
+  if (const auto* request = std::get_if<SentPieceRequest>(&*decoded)) {
+    implementation_->send_sent_pieces(replica, *request);
     return true;
   }
   if (const auto* reply = std::get_if<OutcomeReply>(&*decoded)) {

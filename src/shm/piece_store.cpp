@@ -200,6 +200,12 @@ class PieceStore::Implementation {
   const MappedFile& get_file() const { return file_; }
   ChecksumRecord& get_checksum_record(PieceHandle handle) { return pieces_[get_index(handle)]; }
 
+  std::optional<std::uint64_t> find_checksum(PieceHandle handle) const {
+    const std::uint64_t checksum = pieces_[get_index(handle)].checksum;
+    if (checksum == PieceRecord::kNoChecksum || checksum == PieceRecord::kCorruptPayload) return {};
+    return checksum;
+  }
+
   void prefetch_piece(PieceHandle handle) const {
     const std::uint32_t index = get_descriptor_index(handle);
     prefetch_object(pieces_[index]);
@@ -488,6 +494,9 @@ const MappedFile& PieceStore::get_file() const { return implementation_->get_fil
 
 ChecksumRecord& PieceStore::get_checksum_record(PieceHandle piece) {
   return implementation_->get_checksum_record(piece);
+}
+std::optional<std::uint64_t> PieceStore::find_checksum(PieceHandle piece) const {
+  return implementation_->find_checksum(piece);
 }
 void PieceStore::prefetch_piece(PieceHandle piece) const { implementation_->prefetch_piece(piece); }
 void PieceStore::record_run_id(PieceHandle piece, RunId run_id) {

@@ -52,6 +52,8 @@ class PieceStore {
   const MappedFile& get_file() const;
   // Valid until release_piece. The checksum is stored in the buffer.
   ChecksumRecord& get_checksum_record(PieceHandle piece);
+  // For SenderOutput::find_checksum.
+  std::optional<std::uint64_t> find_checksum(PieceHandle piece) const;
   // For SenderOutput::prefetch_piece.
   void prefetch_piece(PieceHandle piece) const;
   // Call it before each transfer, with the run of the piece's frame. A later process then gets
@@ -77,7 +79,8 @@ class PieceStore {
   bool may_have_lost_state() const;
 
   bool has_deleted_files() const;
-  // Writes the deleted files again, and tells the producer. Only destruction may follow.
+  // Writes the deleted files again, and tells the producer. No thread may read a piece any longer,
+  // and only destruction may follow.
   void restore_deleted_files();
 
   std::uint64_t get_invalid_descriptor_count() const;

@@ -25,12 +25,10 @@ BufferLimits make_buffer_limits(const NodeSettings& settings) {
 
 class SenderNode final : SenderOutput {
  public:
-  explicit SenderNode(NodeContext& context)
+  SenderNode(NodeContext& context, PieceStore& store)
       : context_(context),
         loop_(context.loop),
-        store_({.data_directory = context.node.data_directory,
-                .region_bytes = context.node.settings.buffer_bytes,
-                .descriptor_count = context.node.settings.max_piece_count}),
+        store_(store),
         transport_(loop_, context.credentials, make_transport_options()),
         links_(context, make_link_callbacks()),
         sender_(make_sender_options(), *this),
@@ -39,15 +37,12 @@ class SenderNode final : SenderOutput {
           add_sender_metrics(context_.node.settings, sender_, store_, transport_, page);
         })) {}
 
-  // Returns nullopt if the node's files were deleted: they are restored, and must be opened again.
+  // Returns nullopt if the node's files were deleted.
   std::optional<StopCause> run_until_stopped() {
     log_info("started", {{"address", format_endpoint(context_.node.listen_endpoint)}});
     loop_.update_time();  // Opening a large buffer takes seconds.
     while (context_.stop_signal.get_signal_count() == 0) {
-      if (has_deleted_files()) {
-        restore_deleted_files();
-        return std::nullopt;
-      }
+      if (has_deleted_files()) return std::nullopt;
       check_readout();
       add_published_pieces();
       discard_corrupt_pieces();
@@ -56,10 +51,6 @@ class SenderNode final : SenderOutput {
       transport_.flush_transfers();
       store_.notify_producer();
       loop_.run_once(sender_.get_next_deadline());
-    }
-    if (store_.has_deleted_files()) {
-      std::this_thread::sleep_for(kFileCheckPeriod);  // A recursive deletion can finish first.
-      restore_deleted_files();
     }
     return sender_.is_superseded() ? StopCause::kSuperseded : StopCause::kSignal;
   }
@@ -116,11 +107,6 @@ class SenderNode final : SenderOutput {
     has_readout_ = store_.has_producer();
   }
 
-  void restore_deleted_files() {
-    log_error("files_deleted", {{"data_directory", context_.node.data_directory.string()}});
-    store_.restore_deleted_files();
-  }
-
   void discard_corrupt_pieces() {
     for (const FrameKey key : store_.take_corrupt_pieces()) {
       log_error("piece_corrupt", {{"run_id", key.run_id}, {"frame_id", key.frame_id}});
@@ -161,6 +147,9 @@ class SenderNode final : SenderOutput {
     buffer_monitor_.prefetch_piece(piece);
     store_.prefetch_piece(piece);
   }
+  std::optional<std::uint64_t> find_checksum(PieceHandle piece) const override {
+    return store_.find_checksum(piece);
+  }
   void report_outcome(PieceHandle piece, Outcome outcome) override {
     store_.report_outcome(piece, outcome);
   }
@@ -184,7 +173,7 @@ class SenderNode final : SenderOutput {
 
   NodeContext& context_;
   EventLoop& loop_;
-  PieceStore store_;
+  PieceStore& store_;
   BufferMonitor buffer_monitor_{make_buffer_limits(context_.node.settings)};
   PieceSender transport_;
   JournalFile journal_file_{context_.node.data_directory,
@@ -206,7 +195,16 @@ StopCause run_sender_node(const ClusterConfig& config, const std::string& name) 
   while (true) {
     NodeContext context(config, NodeRole::kSender, name, kExitTimeout);
     log_info("opening_buffer", {{"buffer_bytes", context.node.settings.buffer_bytes}});
-    if (const auto cause = SenderNode(context).run_until_stopped()) return *cause;
+    PieceStore store({.data_directory = context.node.data_directory,
+                      .region_bytes = context.node.settings.buffer_bytes,
+                      .descriptor_count = context.node.settings.max_piece_count});
+    const auto cause = SenderNode(context, store).run_until_stopped();
+    if (cause && !store.has_deleted_files()) return *cause;
+    if (cause)
+      std::this_thread::sleep_for(kFileCheckPeriod);  // A recursive deletion can finish first.
+    log_error("files_deleted", {{"data_directory", context.node.data_directory.string()}});
+    store.restore_deleted_files();
+    if (cause) return *cause;
   }
 }
 

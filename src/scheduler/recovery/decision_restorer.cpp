@@ -71,6 +71,22 @@ bool DecisionRestorer::receive_summary_part(ConnectionId connection, SummaryPart
   return true;
 }
 
+bool DecisionRestorer::receive_sent_pieces(ConnectionId connection, SentPieceReply reply) {
+  const auto is_too_large = [](const SentPiece& piece) {
+    return piece.size_bytes > kMaxPieceBytes;
+  };
+  if (reply.pieces.size() > kMaxPartFrameCount || std::ranges::any_of(reply.pieces, is_too_large) ||
+      !std::ranges::is_sorted(reply.pieces, {}, &SentPiece::key)) {
+    return false;
+  }
+  const auto node = nodes_.find(connection);
+  if (node == nodes_.end() || phase_ != Phase::kCollecting || reply.request_id != collection_id_)
+    return true;
+  if (std::exchange(node->second.answered_collection_id, collection_id_) != collection_id_)
+    sent_pieces_[reply.sender_name] = std::move(reply.pieces);
+  return true;
+}
+
 bool DecisionRestorer::is_state_incomplete(const Consensus& consensus) const {
   return consensus.get_forced_recovery_term() > state_.position >> kTermPositionShift ||
          state_.decision_loss.is_restoring();
@@ -105,7 +121,8 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
                                     std::chrono::microseconds unix_time) {
   if (!update_restoration(consensus, now)) return;
   if (phase_ == Phase::kCollecting && !is_awaiting_nodes(now) && now >= summary_deadline_) {
-    if (!request_next_summary(now) && consensus.get_uncommitted_entry_count() == 0) {
+    if (!request_next_summary(now) && !request_sent_pieces(is_state_incomplete(consensus), now) &&
+        consensus.get_uncommitted_entry_count() == 0) {
       copier_.emplace(state_);
       phase_ = Phase::kPlanning;
     }
@@ -151,6 +168,9 @@ void DecisionRestorer::submit_commands(Consensus& consensus, TimePoint now,
 
 void DecisionRestorer::begin_collection(bool is_forced, TimePoint now) {
   phase_ = Phase::kCollecting;
+  ++collection_id_;
+  sent_piece_deadline_ = kNever;
+  sent_pieces_.clear();
   connect_deadline_ = now + kConnectTimeout;
   absence_deadline_ = is_forced ? now + kAbsenceTimeout : now;
   awaited_receivers_.clear();
@@ -212,6 +232,29 @@ void DecisionRestorer::request_summary_part(ConnectionId connection, TimePoint n
       connection, encode(SenderMessage{SummaryRequest{node.summary_parts.get_next_part_index()}}));
 }
 
+bool DecisionRestorer::request_sent_pieces(bool is_forced, TimePoint now) {
+  const auto has_attempt = [](const ReceiverRecord& receiver) {
+    return !receiver.open_attempts.empty();
+  };
+  const auto has_assigned_frame = [](const HistorySummary& summary) {
+    return !summary.assigned_frames.empty();
+  };
+  if (std::ranges::none_of(summaries_, has_assigned_frame) &&
+      !(is_forced && std::ranges::any_of(state_.receivers, has_attempt))) {
+    return false;
+  }
+  sent_piece_deadline_ =
+      std::min(sent_piece_deadline_, now + (is_forced ? kAbsenceTimeout : kSummaryTimeout));
+  bool is_awaiting_reply = false;
+  for (auto& [connection, node] : nodes_) {
+    if (!node.receiver_name.empty() || node.answered_collection_id == collection_id_) continue;
+    is_awaiting_reply = true;
+    if (std::exchange(node.requested_collection_id, collection_id_) != collection_id_)
+      output_.send_to_node(connection, encode(SenderMessage{SentPieceRequest{collection_id_}}));
+  }
+  return is_awaiting_reply && now < sent_piece_deadline_;
+}
+
 LossEvidence DecisionRestorer::take_evidence(const Consensus& consensus,
                                              std::chrono::microseconds unix_time) {
   const EpochId epoch_id =
@@ -221,7 +264,8 @@ LossEvidence DecisionRestorer::take_evidence(const Consensus& consensus,
                                       .base_state = encode_base_state(state_)},
                         .is_forced = is_state_incomplete(consensus),
                         .sender_list = make_sender_list(options_),
-                        .leader_index = options_.consensus.replica_index};
+                        .leader_index = options_.consensus.replica_index,
+                        .sent_pieces = std::exchange(sent_pieces_, {})};
   PointSet& lost_points = evidence.beginning.lost_points;
   for (const auto& [connection, node] : nodes_) {
     if (is_lost(node.point)) lost_points.add_point(node.point);

@@ -27,6 +27,8 @@ class DecisionRestorer {
   void record_claims(ConnectionId connection, std::span<const CopyClaim> claims);
   // Returns false if `part` is malformed.
   [[nodiscard]] bool receive_summary_part(ConnectionId connection, SummaryPart part, TimePoint now);
+  // Returns false if `reply` is malformed.
+  [[nodiscard]] bool receive_sent_pieces(ConnectionId connection, SentPieceReply reply);
 
   // True from a forced recovery, or a restoration's first entry, until its last entry is applied. A
   // node that is served before would discard the saved frames that the log lacks.
@@ -44,6 +46,8 @@ class DecisionRestorer {
     LogPoint point;  // Empty once the log has it, or has recorded its loss.
     bool is_summary_requested = false;
     SummaryAssembler summary_parts;
+    std::uint64_t requested_collection_id = 0;  // Of its latest SentPieceRequest.
+    std::uint64_t answered_collection_id = 0;
   };
 
   void begin_collection(bool is_forced, TimePoint now);
@@ -54,6 +58,8 @@ class DecisionRestorer {
   // Returns false if the summaries contain every sender's point.
   bool request_next_summary(TimePoint now);
   void request_summary_part(ConnectionId connection, TimePoint now);
+  // Returns false once every sender has answered or timed out, or if no frame needs the answers.
+  bool request_sent_pieces(bool is_forced, TimePoint now);
   void begin_plan(ClusterState state_copy, LossEvidence evidence);
   LossEvidence take_evidence(const Consensus& consensus, std::chrono::microseconds unix_time);
   void submit_commands(Consensus& consensus, TimePoint now, std::chrono::microseconds unix_time);
@@ -73,6 +79,9 @@ class DecisionRestorer {
   std::set<std::string> awaited_receivers_;
   TimePoint summary_deadline_ = kLongAgo;
   std::vector<HistorySummary> summaries_;
+  std::uint64_t collection_id_ = 0;
+  TimePoint sent_piece_deadline_ = kNever;
+  SentPiecesByName sent_pieces_;
   std::optional<StateCopier> copier_;
   std::future<std::vector<Command>> plan_;
   std::deque<Command> unsubmitted_commands_;

@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 
+#include "protocol/frame_digest.h"
 #include "scheduler/recovery/run_advancer.h"
 
 namespace tfb {
@@ -239,6 +240,49 @@ class SummaryMerger {
   const std::set<FrameDigest> released_digests_;
 };
 
+// Returns nullopt unless every sender of the frame has sent its piece, and still holds it.
+std::optional<UnreleasedFrame> describe_sent_frame(FrameKey key, const RunDescriptor& descriptor,
+                                                   const SentPiecesByName& sent_pieces) {
+  std::vector<PieceEntry> entries;
+  for (const SenderId id : descriptor.run.get_senders(key.frame_id)) {
+    const auto sender = sent_pieces.find(descriptor.sender_names.at(to_integer(id)));
+    if (sender == sent_pieces.end()) return std::nullopt;
+    const auto piece = std::ranges::lower_bound(sender->second, key, {}, &SentPiece::key);
+    if (piece == sender->second.end() || piece->key != key ||
+        piece->run_uid != descriptor.run.run_uid) {
+      return std::nullopt;
+    }
+    entries.push_back({to_integer(id), 0, piece->size_bytes, piece->checksum});
+  }
+  return UnreleasedFrame{compute_frame_digest(key, entries), count_payload_bytes(entries),
+                         count_frame_bytes(entries)};
+}
+
+// A receiver may have saved such a frame, and may never return. No readout has been told of a drop,
+// and the pieces are a whole copy, so it becomes a saved frame that may have been delivered.
+void restore_sent_frames(CommandSequence& sequence, const std::set<FrameKey>& keys,
+                         const SentPiecesByName& sent_pieces) {
+  const ClusterState& state = sequence.state;
+  for (auto key = keys.begin(); key != keys.end();) {
+    const auto run_end = keys.upper_bound({key->run_id, kMaxFrameId});
+    const std::optional<RunDescriptor> descriptor = state.run_history.find_descriptor(key->run_id);
+    const bool is_restorable =
+        descriptor && descriptor->run.is_active() && descriptor->has_sender_names();
+    std::vector<std::pair<FrameId, UnreleasedFrame>> frames;
+    for (; key != run_end; ++key) {
+      if (!is_restorable || !descriptor->run.contains_frame(*key) ||
+          state.history.find_outcome(*key)) {
+        continue;
+      }
+      if (const auto frame = describe_sent_frame(*key, *descriptor, sent_pieces))
+        frames.emplace_back(key->frame_id, *frame);
+    }
+    split_into_parts(frames, [&](std::vector<std::pair<FrameId, UnreleasedFrame>> part) {
+      sequence.add_command(MergeSummary{.descriptor = *descriptor, .frames = std::move(part)});
+    });
+  }
+}
+
 }  // namespace
 
 std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evidence) {
@@ -271,7 +315,8 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
     if (frame.is_saved ? frame.copies.is_late && is_in_run : evidence.is_forced)
       assigned_keys.insert(key);
   }
-  // Such a frame may have been saved and delivered, so a drop could be false.
+  restore_sent_frames(sequence, assigned_keys, evidence.sent_pieces);
+  // Any other may have been saved and delivered, so a drop could be false.
   for (const auto [run_id, frame_id] : assigned_keys)
     sequence.add_command(SettleFrames{run_id, {frame_id, frame_id}});
   sequence.add_command(std::move(end));

@@ -1,9 +1,12 @@
 // Turns the senders' summaries into the commands of a restoration.
 #pragma once
 
+#include "protocol/summary_parts.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
+
+using SentPiecesByName = std::map<std::string, std::vector<SentPiece>>;
 
 struct LossEvidence {
   BeginRestoration beginning;
@@ -11,6 +14,7 @@ struct LossEvidence {
   std::vector<HistorySummary> summaries;  // Consistent ones, in the order of their merge.
   ListSenders sender_list;                // Of the leader's cluster file.
   ReplicaIndex leader_index = 0;
+  SentPiecesByName sent_pieces;  // As in SentPieceReply.
 };
 
 // Every returned command applies to `state`, in order. No outcome of `state` changes. After any

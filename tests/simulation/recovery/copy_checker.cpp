@@ -7,11 +7,14 @@
 
 namespace tfb::simulation {
 
+std::uint64_t FrameCopy::Piece::compute_checksum() const {
+  return tfb::compute_checksum(encode(std::pair(sender->get_name(), serial)));
+}
+
 FrameDigest FrameCopy::compute_digest() const {
   std::vector<PieceLocation> locations;
   for (const auto& [sender_id, piece] : pieces) {
-    const Bytes payload = encode(std::pair(piece.sender->get_name(), piece.serial));
-    locations.push_back({sender_id, 0, kForkingPieceBytes, compute_checksum(payload)});
+    locations.push_back({sender_id, 0, kForkingPieceBytes, piece.compute_checksum()});
   }
   return compute_frame_digest(key, locations);
 }
@@ -38,7 +41,28 @@ void CopyChecker::record_assembly(const Host& receiver, const FrameCopy& copy) {
   built_copies_.emplace(copy.compute_digest(), copy);
 }
 
+std::optional<FrameCopy> CopyChecker::find_sent_copy(const FrameSaved& save) const {
+  for (const auto& [serial, frame] : frames) {
+    if (frame.stamped_key.frame_id != save.key.frame_id) continue;
+    for (const auto& [run_uid, order] : sender_orders_) {
+      for (std::uint32_t mask = 1; mask < 1U << order.size(); ++mask) {
+        FrameCopy copy{save.key, run_uid};
+        for (std::size_t index = 0; index < order.size(); ++index) {
+          if ((mask >> index & 1U) != 0 && frame.sending_senders.contains(order[index]))
+            copy.pieces[static_cast<SenderId>(index)] = {order[index], serial};
+        }
+        if (!copy.pieces.empty() && copy.compute_digest() == save.frame_digest) return copy;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// A restoration also saves a frame that exists only as the sent pieces of one published frame.
 void CopyChecker::record_save(const FrameSaved& save) {
+  if (save.receiver_id == kUnknownReceiverId && !built_copies_.contains(save.frame_digest)) {
+    if (const auto copy = find_sent_copy(save)) built_copies_.emplace(save.frame_digest, *copy);
+  }
   const auto entry = built_copies_.find(save.frame_digest);
   require_property(entry != built_copies_.end(),
                    "wrong answer: {} is saved with a digest that no receiver has built", save.key);

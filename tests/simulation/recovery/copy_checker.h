@@ -21,6 +21,8 @@ inline constexpr std::uint64_t kForkingPieceBytes = 64;
 // The content of a slot or a backup file.
 struct FrameCopy {
   struct Piece {
+    std::uint64_t compute_checksum() const;
+
     const ForkingSender* sender = nullptr;
     FrameSerial serial = 0;
   };
@@ -41,6 +43,7 @@ struct PublishedFrame {
   std::set<Outcome> outcomes;                         // At the readouts.
   std::set<const ForkingSender*> confirming_senders;  // They have reported kSaved.
   std::vector<const ForkingSender*> senders;          // Of the saved frame.
+  std::set<const ForkingSender*> sending_senders;     // They have had an attempt for it.
   std::uint32_t delivery_count = 0;
   std::uint32_t unmarked_delivery_count = 0;
   bool is_quarantined = false;
@@ -75,6 +78,7 @@ class CopyChecker {
   std::map<FrameSerial, PublishedFrame> frames;
 
  private:
+  std::optional<FrameCopy> find_sent_copy(const FrameSaved& save) const;
   bool needs_copy(FrameSerial serial) const;
   bool has_copies_on_two_machines(FrameSerial serial) const;
   bool has_full_sender(FrameSerial serial) const;

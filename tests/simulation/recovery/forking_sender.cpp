@@ -45,6 +45,11 @@ class SenderMachine final : public NodeMachine, SenderOutput {
   void start_transfer(const Transfer& transfer) override {
     transfers[transfer.attempt] = transfer;
     host_.pieces.at(transfer.piece).is_checksum_missing = false;
+    host_.cluster.checker.frames.at(to_integer(transfer.piece)).sending_senders.insert(&host_);
+  }
+  std::optional<std::uint64_t> find_checksum(PieceHandle piece) const override {
+    if (host_.pieces.at(piece).is_checksum_missing) return std::nullopt;
+    return FrameCopy::Piece{&host_, to_integer(piece)}.compute_checksum();
   }
   void end_transfer(AttemptId attempt) override { transfers.erase(attempt); }
   void report_outcome(PieceHandle piece, Outcome outcome) override {

@@ -596,7 +596,7 @@ TEST_F(SenderTest, SendsAPieceThatAwaitsTheLedgerIfItsSaveIsRestored) {
   }
 }
 
-TEST_F(SenderTest, KnownIssueSentPieceIsReleasedAlthoughAnAbsentReceiverMayHaveTheOnlyOtherCopy) {
+TEST_F(SenderTest, KnownIssueSentPieceIsReleasedIfTheReceiverAndAnotherSenderAreAbsent) {
   publish_piece();
   receive_events({FrameAssigned{kKey, kAttempt}, FrameRecordsLost{1, {5, 5}, Outcome::kUnknown}});
   OutcomeReply reply;
