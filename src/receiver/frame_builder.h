@@ -24,13 +24,13 @@ class FrameBuilder {
   // Marks the slot's memory as empty, and frees its extent.
   void clear_slot(SlotIndex slot_index);
 
+  bool can_build(const ListedFrame& frame) const;
   std::vector<FrameKey> list_blocked_frames() const;
   std::vector<Extent> list_unlisted_extents() const;
   std::uint64_t count_used_bytes() const { return extents_.count_used_bytes(); }
 
  private:
   void advance_missing_frame(SlotIndex slot_index, const ListedFrame& frame);
-  bool can_build(const ListedFrame& frame) const;
 
   const ReceiverOptions& options_;
   SlotTable& table_;

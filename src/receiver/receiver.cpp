@@ -135,8 +135,9 @@ class Receiver::Implementation {
   }
 
   // A replica that is behind may not know of the supersession, or of a frame's save.
-  void receive_handover_reply(const HandoverReply& reply) {
+  void receive_handover_reply(HandoverReply reply) {
     if (!is_superseded_ || reply.position < view_.position) return;
+    handover_.load_backups(reply, {options_.profile.name, copy_address_, copy_token_.value_or(0)});
     handover_.apply_reply(reply);
     backups_.apply_handover(reply);
   }
@@ -481,7 +482,7 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
   } else if (std::holds_alternative<RegistrationRefused>(*decoded)) {
     implementation_->receive_refusal();
   } else {
-    implementation_->receive_handover_reply(std::get<HandoverReply>(*decoded));
+    implementation_->receive_handover_reply(std::get<HandoverReply>(std::move(*decoded)));
   }
   return true;
 }

@@ -6,6 +6,15 @@
 #include "receiver/claim_tracker.h"
 
 namespace tfb {
+namespace {
+
+bool is_reusable(const Slot& slot) {
+  return !slot.is_listed && !slot.claim.is_unconfirmed &&
+         (slot.state == SlotState::kEmpty || slot.state == SlotState::kSealed ||
+          slot.is_finished());
+}
+
+}  // namespace
 
 void SlotHandover::begin_handover() {
   check_invariant(!is_active_, "a process is superseded only once");
@@ -19,6 +28,57 @@ void SlotHandover::begin_handover() {
     deliverer_.begin_handover(index);
     slot.is_listed = slot.state != SlotState::kEmpty;
   }
+}
+
+void SlotHandover::load_backups(HandoverReply& reply, const CopySource& own_source) {
+  for (SlotIndex index = 0; index < table_.get_used_end(); ++index) {
+    Slot& slot = table_.get_slot(index);
+    if (slot.state == SlotState::kComplete) {
+      slot.state = SlotState::kSealed;
+      slot.is_listed = true;
+      std::erase(reply.backups, slot.attempt);
+    } else if (slot.state == SlotState::kBuilding &&
+               std::ranges::count(reply.backups, slot.attempt) == 0) {
+      clear_slot(index);
+    }
+  }
+  for (ListedFrame& backup : reply.unlisted_backups) {
+    backup.source = own_source;
+    if (std::ranges::count(reply.backups, backup.attempt) > 0 && !load_backup(backup))
+      std::erase(reply.backups, backup.attempt);
+  }
+}
+
+bool SlotHandover::load_backup(const ListedFrame& backup) {
+  for (const Slot& slot : table_.get_used_slots()) {
+    if (slot.key != backup.key || slot.state == SlotState::kEmpty) continue;
+    if (slot.state == SlotState::kBuilding) return true;
+    if (slot.is_listed || slot.is_finished() || slot.attempt == backup.attempt) return false;
+  }
+  if (!builder_.can_build(backup)) return false;
+  builder_.apply_view({});
+  // A slot without a free extent stays empty, so each pass makes more space.
+  for (SlotIndex index = 0; index < table_.get_slot_count(); ++index) {
+    if (!is_reusable(table_.get_slot(index))) continue;
+    clear_slot(index);
+    table_.occupy_slot(index, backup.key);
+    Slot& slot = table_.get_slot(index);
+    deliverer_.add_frame(slot, backup);
+    deliverer_.begin_handover(index);
+    builder_.apply_listing(index, backup);
+    slot.is_listed = false;  // Until it is complete.
+    if (slot.state == SlotState::kBuilding) break;
+    clear_slot(index);
+  }
+  return true;
+}
+
+void SlotHandover::clear_slot(SlotIndex slot_index) {
+  Slot& slot = table_.get_slot(slot_index);
+  builder_.cancel_assembly(slot);
+  builder_.clear_slot(slot_index);
+  deliverer_.end_delivery(slot_index);
+  slot = {};
 }
 
 void SlotHandover::apply_reply(const HandoverReply& reply) {

@@ -17,12 +17,19 @@ class SlotHandover {
   // Keeps only the reply's frames listed, and delivers those of which this is the last copy. The
   // copy of a lost frame becomes a file.
   void apply_reply(const HandoverReply& reply);
+  // Call it before apply_reply. Fetches the reply's unlisted backups from `own_source` into slots,
+  // and removes those from `reply.backups` that a slot has, or that fit in none.
+  void load_backups(HandoverReply& reply, const CopySource& own_source);
   // The frames that their owner may still lack.
   std::vector<SlotReport> list_required_slots() const;
   // Those of workers that are not hung.
   std::vector<FrameKey> list_held_frames(const WorkerWatchdog& watchdog, TimePoint now) const;
 
  private:
+  void clear_slot(SlotIndex slot_index);
+  // Returns false if the backup is needed no longer.
+  bool load_backup(const ListedFrame& backup);
+
   SlotTable& table_;
   FrameBuilder& builder_;
   FrameDeliverer& deliverer_;

@@ -11,6 +11,9 @@ namespace {
 // Covers one lost report. A longer gap may be a pause or a partition of the leader itself.
 constexpr Duration kMaxCountedGap = kHandoverReportPeriod * 5 / 2;
 
+// In one reply. Each has a list of senders, and the others follow when these are loaded.
+constexpr std::size_t kMaxUnlistedBackupCount = 64;
+
 // True if every other copy is known to be unavailable, so that no sender may ever answer.
 bool lacks_source(FrameKey key, const CopyList& copies, const ClusterState& state,
                   const FarmMonitor& farm, TimePoint now) {
@@ -42,6 +45,26 @@ bool may_be_lost(FrameKey key, const ClusterState& state) {
   return !state.frames.contains(key) &&
          (outcome == Outcome::kSaved || outcome == Outcome::kUnknown) &&
          result != ReleaseResult::kReconstructed && result != ReleaseResult::kFailed;
+}
+
+void add_unlisted_backup(const AttemptKey& backup, const ClusterState& state,
+                         HandoverReply& reply) {
+  const auto [key, attempt] = backup;
+  reply.backups.push_back(attempt);
+  if (reply.unlisted_backups.size() == kMaxUnlistedBackupCount) return;
+  const FrameRecord& frame = state.frames.at(key);
+  reply.unlisted_backups.push_back({.key = key,
+                                    .attempt = attempt,
+                                    .is_saved = true,
+                                    .frame_bytes = frame.frame_bytes,
+                                    .senders = state.get_senders(key),
+                                    .piece_ids = state.get_piece_ids(key),
+                                    .run_uid = state.run_history.get_run_uid(key.run_id),
+                                    .frame_digest = frame.frame_digest,
+                                    .payload_bytes = frame.payload_bytes});
+  // The reply may arrive after the backup has been loaded.
+  if (std::ranges::count(reply.frames, key, &RequiredFrame::key) == 0)
+    reply.frames.push_back({.key = key, .frame_digest = frame.frame_digest});
 }
 
 }  // namespace
@@ -136,10 +159,12 @@ HandoverReply create_handover_reply(const HandoverReport& report, const ClusterS
   for (const auto& [key, attempt] : report.backups) {
     const FrameRecord* frame = state.find_frame(key);
     if (frame == nullptr || !frame->is_saved) continue;
-    for (const BackupCopy& backup : inventory.list_copies(key).backups) {
-      if (backup.attempt == attempt && backup.state != BackupState::kAvailable) {
-        reply.backups.push_back(attempt);
-      }
+    const CopyList copies = inventory.list_copies(key);
+    const auto listed = std::ranges::find(copies.backups, attempt, &BackupCopy::attempt);
+    if (listed != copies.backups.end()) {
+      if (listed->state != BackupState::kAvailable) reply.backups.push_back(attempt);
+    } else if (!frame->copies.unlisted_holder_names.empty() && !copies.has_copy_outside({})) {
+      add_unlisted_backup({key, attempt}, state, reply);
     }
   }
   return reply;

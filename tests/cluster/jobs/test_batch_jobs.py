@@ -15,6 +15,7 @@ from cluster_harness import (
     select_records,
     wait_until,
 )
+from decision_loss import deliver_frame, save_frame, start_run_at_zero, wait_for_result
 from local_cluster import SCHEDULERS, SENDERS, LocalCluster
 
 import tfb
@@ -259,6 +260,31 @@ def test_paused_job_offers_nothing_once_it_is_retired_and_the_run_ends_after_its
     cluster.nodes[paused_name].send_signal(signal.SIGCONT)
     assert cluster.nodes[paused_name].wait(TIMEOUT_S) == 4
     wait_for_jobs(cluster, [other_name])
+
+
+def test_retired_job_that_returns_delivers_the_frame_of_its_backup(cluster):
+    owner, holder = "receiver-kept-0", "receiver-job-holder"
+    start_job(cluster, owner, has_worker=False)
+    wait_for_jobs(cluster, [owner])
+    start_run_at_zero(cluster)
+    save_frame(cluster)
+    cluster.kill_node(owner)
+    start_job(cluster, holder, has_worker=False)
+    wait_until(lambda: cluster.select_records("pieces_released"))
+    cluster.start_node(owner)
+    wait_for_jobs(cluster, [owner, holder])
+    cluster.nodes[holder].send_signal(signal.SIGSTOP)
+    wait_for_jobs(cluster, [owner])
+    cluster.kill_node(owner, wipes_disk=True)
+    cluster.start_node(owner)
+    cluster.wait_for_output(
+        ["frames", "--waiting"], lambda reply: reply["frames"][0]["waits_for"] == "holders"
+    )
+
+    cluster.nodes[holder].send_signal(signal.SIGCONT)
+    deliver_frame(cluster, holder)
+    assert wait_for_result(cluster) == "reconstructed"
+    assert cluster.nodes[holder].wait(TIMEOUT_S) == 4
 
 
 def test_removal_of_a_job_that_has_left_is_safe_to_repeat(cluster):

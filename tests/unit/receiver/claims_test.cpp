@@ -485,6 +485,43 @@ TEST_F(ReceiverClaimsTest, SupersededProcessWritesItsCopyOfALostFrameBeforeItExi
   EXPECT_TRUE(receiver_->is_handed_over());
 }
 
+TEST_F(ReceiverClaimsTest, SupersededProcessDeliversAnUnlistedBackupThatIsTheLastCopy) {
+  write_backup();
+  supersede_process();
+  HandoverReply reply{.position = view_.position,
+                      .frames = {{kKey, false, kLostDigest}},
+                      .backups = {kLostAttempt},
+                      .unlisted_backups = {make_lost_backup()}};
+  for (int count = 0; count < 2; ++count) receive_message(reply);
+  ASSERT_THAT(output_.assemblies, SizeIs(1));
+  EXPECT_TRUE(output_.assemblies[0].source);
+  receiver_->complete_assembly(kLostAttempt, kLostDigest);
+  receive_message(reply);
+  EXPECT_EQ(output_.offer_count, 0);
+  receive_message(HandoverReply{.position = view_.position, .frames = {{kKey, true, kLostDigest}}});
+  EXPECT_EQ(output_.offer_count, 1);
+  EXPECT_TRUE(output_.is_offer_marked);
+  receiver_->release_slot(0);
+  EXPECT_FALSE(receiver_->is_handed_over());
+  receive_message(HandoverReply{.position = view_.position});
+  EXPECT_TRUE(receiver_->is_handed_over());
+}
+
+TEST_F(ReceiverClaimsTest, UnlistedBackupWithOtherContentIsNotDeliveredAndDelaysNoExit) {
+  write_backup();
+  supersede_process();
+  const HandoverReply reply{.position = view_.position,
+                            .frames = {{kKey, true, kLostDigest}},
+                            .backups = {kLostAttempt},
+                            .unlisted_backups = {make_lost_backup()}};
+  receive_message(reply);
+  receiver_->complete_assembly(kLostAttempt, FrameDigest{to_integer(kLostDigest) + 1});
+  for (int count = 0; count < 2; ++count) receive_message(reply);
+  EXPECT_THAT(output_.assemblies, SizeIs(1));
+  EXPECT_EQ(output_.offer_count, 0);
+  EXPECT_TRUE(receiver_->is_handed_over());
+}
+
 TEST_F(ReceiverClaimsTest, FrameFromBeforeARetirementIsClaimedAfterTheRestart) {
   build_frame();
   restart_receiver(StoredSlotState::kSealed);

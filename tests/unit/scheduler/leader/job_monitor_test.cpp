@@ -1,7 +1,5 @@
 #include "scheduler/leader/job_monitor.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/codec.h"
 #include "cluster_fixture.h"
 #include "scheduler/copies/loss_monitor.h"
@@ -234,8 +232,7 @@ TEST_F(JobMonitorTest, JobsThatHaveAllExitedAreRetired) {
   EXPECT_TRUE(state.receiver_ids.empty());
 }
 
-// An expected failure: the retirement drops the backup from the log, so no reply asks for it.
-TEST_F(JobMonitorTest, KnownIssueReturningJobIsNotAskedToServeItsBackup) {
+TEST_F(JobMonitorTest, ReturningJobIsAskedToLoadTheBackupThatItsRetirementHasDropped) {
   const FrameKey key{kRunId, 0};
   save_frame(start_job(0));
   const ReceiverId holder_id = start_job(1);
@@ -245,10 +242,11 @@ TEST_F(JobMonitorTest, KnownIssueReturningJobIsNotAskedToServeItsBackup) {
   ASSERT_TRUE(commit_command(ReleasePieces{key}));
   ASSERT_TRUE(commit_command(RetireJob{holder_id, state.get_receiver(holder_id).incarnation}));
   now += 1min;
-  const std::size_t required_count =
-      create_handover_reply({.backups = {{key, attempt}}}, state, farm, nullptr, now)
-          .backups.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(required_count, 1), "required_count");
+  const HandoverReply reply =
+      create_handover_reply({.backups = {{key, attempt}}}, state, farm, nullptr, now);
+  EXPECT_EQ(reply.backups, std::vector{attempt});
+  ASSERT_EQ(reply.unlisted_backups.size(), 1);
+  EXPECT_EQ(reply.unlisted_backups[0].key, key);
 }
 
 }  // namespace
