@@ -54,7 +54,7 @@ A node replaces a buffer to change its dimensions:
 | The file is | The sender |
 |---|---|
 | From another boot, or a copy (with another inode number or birth time) from a sender that was running or killed | Keeps the pieces that have a payload checksum, and logs the number of the others. A power loss or a copy that was not atomic may have left those with other bytes. A file of version 1 has no checksums, and is replaced. |
-| Deleted or renamed while the sender runs, alone or with its directory | Notices within 0.2 s, writes it again with the held pieces, and registers again. It also checks at SIGTERM, after which it has 5 s to write the file. Without space for the second file, it exits with an error. |
+| Deleted or renamed while the sender runs, alone or with its directory | Notices within 0.2 s, writes it again with the held pieces, and registers again. It also checks at SIGTERM, after which it has 5 s to write the file. Without space for a second file, it [writes a sparse one](bugs/deleted-buffer-needs-double-space.md). |
 | On a disk, with an unreadable sector in its tables or in a held piece | Keeps it as `pieces.buffer.damaged`, and treats its readable bytes like a file of another boot. |
 | Of version 1, which ends with the region and has no checksums | Upgrades it in place. While a readout with the old library has it open, the sender replaces it if it holds no piece, and otherwise refuses to start. |
 

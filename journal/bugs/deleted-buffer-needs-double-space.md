@@ -1,4 +1,4 @@
-# Open: a deleted piece buffer is restored only if its file system holds it twice
+# A deleted piece buffer was restored only if its file system held it twice
 
 **Found by.** An independent tester, a model.
 
@@ -7,7 +7,11 @@ exited with "No space left on device". Its pieces of the saved frames and all pe
 
 **Cause.** `restore_piece_buffer` reserves a whole second buffer while the deleted one is still open.
 
-**Fix.** None yet. Try what a resize does: save the tables and the held pieces in a sparse `.previous` file, and free the deleted
-file's blocks before the reservation.
+**Fix.** Without space for a second buffer, the sender writes a sparse file with the tables and the held pieces, and reserves the rest
+after it has closed the deleted one. If no readout has the deleted file open after up to 3 s, its region is freed during the copy, so even a
+full ring needs its space only once. The transport is therefore destroyed first: a thread that read a freed range would send zeros.
 
-**Tests.** `test_deleted_buffer_is_restored_if_only_one_buffer_fits`, an expected failure. It passes on a tmpfs that holds two buffers.
+**Cost.** Such a file has no huge pages. While a readout keeps the deleted file open, the pieces need space twice, and the sender exits
+if it cannot reserve the rest; the pieces are then in the new file.
+
+**Tests.** `test_deleted_buffer_is_restored_if_only_one_buffer_fits`, also with pieces that do not fit twice.

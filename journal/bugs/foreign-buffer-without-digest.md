@@ -16,5 +16,9 @@ Equal checksums of two senders' pieces are no evidence either: empty and dark pi
 **What remains of the unsaved case.** A sender never sends a recovered piece of an unsaved frame that is older than the expiry age
 (`SenderTest.DoesNotSendAnExpiredPieceAfterARestart`). So the copy and the start of the new release must follow the publication within 1.85 s.
 
+**A declaration was considered.** The sender could withhold such pieces until an operator confirms the owner. No copy, and no file that
+was moved within its file system, proves its owner, so every upgrade with held pieces would need that step, and would block its ring without
+it. Instead the sender logs `buffer_owner_assumed` when it takes over such a file with pieces. A worker sees only a possible redelivery.
+
 **Test:** `PieceBufferTest.BufferWithoutAnOwnerBelongsToTheSenderOfItsDirectory` fixes the choice. No expected failure can exist, because the
 right and the wrong case have the same input.

@@ -36,12 +36,16 @@ OwnerField make_owner_field(std::string_view identity) {
 
 }  // namespace
 
+bool has_file_owner(const MappedFile& file, std::uint64_t offset) {
+  const OwnerField stored = file.get_array<OwnerField>(offset, 1)[0];
+  return stored.checksum == stored.get_expected_checksum();
+}
+
 void check_file_owner(const MappedFile& file, std::uint64_t offset) {
   const std::string identity = read_identity(file);
   if (identity.empty() || file.get_bytes().size() < offset + sizeof(OwnerField)) return;
-  const OwnerField stored = file.get_array<OwnerField>(offset, 1)[0];
-  if (stored.checksum != stored.get_expected_checksum() ||
-      stored.checksum == make_owner_field(identity).checksum) {
+  if (!has_file_owner(file, offset) ||
+      file.get_array<OwnerField>(offset, 1)[0].checksum == make_owner_field(identity).checksum) {
     return;
   }
   throw std::runtime_error(fmt::format(

@@ -16,4 +16,7 @@ inline constexpr const char* kIdentityFileName = "identity";
 void check_file_owner(const MappedFile& file, std::uint64_t offset);
 void record_file_owner(const MappedFile& file, std::uint64_t offset);
 
+// False for a file that only release 0.2.0 or earlier has used, and for a damaged field.
+bool has_file_owner(const MappedFile& file, std::uint64_t offset);
+
 }  // namespace tfb

@@ -30,7 +30,19 @@ std::filesystem::path get_previous_path(const std::filesystem::path& path) {
   return path.string() + ".previous";
 }
 
-// Writes a temporary file, and renames it to `path` when it is durable.
+std::uint64_t count_reserved_bytes(int descriptor) {
+  struct stat status {};
+  check_system_call(fstat(descriptor, &status), "fstat");
+  return static_cast<std::uint64_t>(status.st_blocks) * 512;
+}
+
+bool needs_freed_space(const std::filesystem::path& directory, std::uint64_t size_bytes) {
+  const auto sizes = space(directory);
+  return sizes.available < size_bytes && sizes.capacity >= size_bytes;
+}
+
+}  // namespace
+
 void create_file_atomically(
     const std::filesystem::path& path,
     const std::function<void(int, const std::filesystem::path&)>& write_file) {
@@ -47,12 +59,6 @@ void create_file_atomically(
   sync_file_and_directory(descriptor.get(), path);
 }
 
-bool needs_freed_space(const std::filesystem::path& directory, std::uint64_t size_bytes) {
-  const auto sizes = space(directory);
-  return sizes.available < size_bytes && sizes.capacity >= size_bytes;
-}
-
-// A removed buffer occupies its space until its clients have noticed, and have closed it.
 void wait_for_clients(const std::function<bool()>& is_waiting) {
   constexpr Duration kClientCloseTimeout = 3s;
   const TimePoint deadline = get_deadline_after(kClientCloseTimeout);
@@ -60,8 +66,6 @@ void wait_for_clients(const std::function<bool()>& is_waiting) {
     std::this_thread::sleep_for(10ms);
   }
 }
-
-}  // namespace
 
 bool has_link(const MappedFile& file) {
   struct stat status {};
@@ -91,9 +95,7 @@ void check_buffer_format(const MappedFile& file, const BufferFormat& expected) {
 }
 
 void reserve_space(int descriptor, const std::filesystem::path& path, std::uint64_t size_bytes) {
-  struct stat status {};
-  check_system_call(fstat(descriptor, &status), "fstat");
-  const auto reserved_bytes = static_cast<std::uint64_t>(status.st_blocks) * 512;
+  const std::uint64_t reserved_bytes = count_reserved_bytes(descriptor);
   if (reserved_bytes >= size_bytes) return;
   const std::uint64_t available_bytes = space(path).available + reserved_bytes;
   const int error = available_bytes < size_bytes
@@ -166,7 +168,11 @@ MappedFile open_or_create_buffer(
     remove(previous_path);  // Its replacement has either ended, or not begun.
     if (can_keep(file)) {
       MappedFile kept_file(path, O_RDWR, PROT_READ | PROT_WRITE);  // An upgrade changes the size.
-      reserve_space(kept_file.get_descriptor(), path, kept_file.get_bytes().size());
+      const std::uint64_t file_bytes = kept_file.get_bytes().size();
+      const std::uint64_t reserved_bytes = count_reserved_bytes(kept_file.get_descriptor());
+      if (reserved_bytes < file_bytes)
+        wait_for_clients([&] { return needs_freed_space(directory, file_bytes - reserved_bytes); });
+      reserve_space(kept_file.get_descriptor(), path, file_bytes);
       record_file_owner(kept_file, owner_offset);
       return kept_file;
     }

@@ -73,6 +73,14 @@ MappedFile open_or_create_buffer(
     const std::function<void(const MappedFile& deleted)>& free_space = {},
     std::uint64_t max_version = 0);
 
+// Writes a temporary file, and renames it to `path` when it is durable.
+void create_file_atomically(
+    const std::filesystem::path& path,
+    const std::function<void(int, const std::filesystem::path&)>& write_file);
+
+// A removed buffer occupies its space until its clients have closed it. This waits up to 3 s.
+void wait_for_clients(const std::function<bool()>& is_waiting);
+
 // False if no directory has a name for the file, so that no process can open it again.
 bool has_link(const MappedFile& file);
 

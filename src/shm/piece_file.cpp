@@ -9,6 +9,7 @@
 
 #include "base/cancellation_guard.h"
 #include "base/file_content.h"
+#include "base/file_owner.h"
 #include "base/log.h"
 
 namespace tfb {
@@ -178,6 +179,12 @@ bool prepare_existing_buffer(const MappedFile& file, const BufferHeader& header)
     announce_replacement(file);
     return false;
   }
+  if (!has_file_owner(file, kOwnerOffset)) {
+    if (const std::size_t count = find_unreleased_pieces(layout).size(); count > 0) {
+      log_warning("buffer_owner_assumed",
+                  {{"path", file.get_path().string()}, {"piece_count", count}});
+    }
+  }
   if (stored.dimensions == header.dimensions) {
     if (stored.format.version == header.format.version) return true;
     if (file.try_lock(kClientLockOffset)) {
@@ -251,6 +258,52 @@ void carry_over_events(const MappedFile& previous_file, const MappedFile& next_f
   next.producer->publish_count.store(count);
 }
 
+void free_range(const MappedFile& file, const std::uint8_t* begin, const std::uint8_t* end) {
+  if (begin >= end) return;
+  fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+            static_cast<off_t>(file.get_offset(begin)), end - begin);
+}
+
+// Frees the region of `file` while it is copied, so that the payloads never need space twice.
+void move_payloads(const MappedFile& file, const PieceLayout& layout, int destination) {
+  constexpr std::ptrdiff_t kStepBytes = 1 << 20;
+  std::vector<ByteView> payloads = list_held_payloads(layout);
+  std::ranges::sort(payloads, {}, &ByteView::data);
+  const std::uint8_t* const region = layout.region.data();
+  const std::uint8_t* position = region;  // Pieces can share their bytes.
+  for (const ByteView payload : payloads) {
+    free_range(file, position, payload.data());
+    position = std::max(position, payload.data() + payload.size());
+  }
+  free_range(file, position, region + layout.region.size());
+  position = region;
+  for (const ByteView payload : payloads) {
+    const std::uint8_t* const end = payload.data() + payload.size();
+    for (position = std::max(position, payload.data()); position < end;) {
+      const ByteView part(position, position + std::min(end - position, kStepBytes));
+      write_at_offset(destination, file.get_offset(position), part);
+      position += part.size();
+      free_range(file, region, position);
+    }
+  }
+}
+
+// For a file system without space for a second buffer. The next opening reserves the rest.
+void restore_sparse_buffer(const MappedFile& deleted_file, const PieceLayout& layout) {
+  const auto is_in_use = [&] { return deleted_file.is_locked_elsewhere(kProducerLockOffset); };
+  const bool is_renamed = has_link(deleted_file);
+  if (!is_renamed) wait_for_clients(is_in_use);
+  create_file_atomically(deleted_file.get_path(), [&](int descriptor, const auto& path) {
+    resize_file(path, deleted_file.get_bytes().size());
+    if (is_renamed || is_in_use()) {
+      copy_file_ranges(deleted_file, list_held_payloads(layout), descriptor);
+    } else {
+      move_payloads(deleted_file, layout, descriptor);
+    }
+    copy_file_ranges(deleted_file, list_table_ranges(deleted_file, layout), descriptor);
+  });
+}
+
 }  // namespace
 
 std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout) {
@@ -296,9 +349,7 @@ void free_unused_region(const MappedFile& file) noexcept {
     }
     const PieceLayout layout(file);
     if (!find_unreleased_pieces(layout).empty()) return;
-    fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-              static_cast<off_t>(file.get_offset(layout.region.data())),
-              static_cast<off_t>(layout.region.size()));
+    free_range(file, layout.region.data(), layout.region.data() + layout.region.size());
   } catch (const std::exception&) {
     return;  // The space is then free once every process has closed the file.
   }
@@ -307,6 +358,9 @@ void free_unused_region(const MappedFile& file) noexcept {
 void restore_piece_buffer(const MappedFile& deleted_file) {
   const PieceLayout layout(deleted_file);
   layout.sender->file_id.store(0);  // No piece is released during this copy.
+  if (space(absolute(deleted_file.get_path()).parent_path()).available <
+      deleted_file.get_bytes().size())
+    return restore_sparse_buffer(deleted_file, layout);
   std::vector<ByteView> ranges = list_table_ranges(deleted_file, layout);
   std::ranges::copy(list_held_payloads(layout), std::back_inserter(ranges));
   create_buffer(deleted_file.get_path(), get_buffer_header(deleted_file),

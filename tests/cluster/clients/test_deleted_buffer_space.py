@@ -4,42 +4,56 @@ import subprocess
 
 import pytest
 from cluster_harness import wait_until
-from frame_clients import open_producer, publish_frames, start_run
+from frame_clients import open_producer, start_run, wait_for_outcomes
 from isolated_host import run_on_isolated_host
-from known_issues import KnownIssueError
-from local_cluster import SENDERS, LocalCluster
+from local_cluster import RECEIVERS, SENDERS, LocalCluster
+
+import tfb
 
 FRAME_COUNT = 4
 
 
 @run_on_isolated_host
-def delete_buffer_of_running_sender(directory):
-    """Writes the file held_piece_count if the sender restores the buffer."""
+def deliver_pieces_of_a_deleted_buffer(directory, piece_bytes):
     cluster = LocalCluster(directory)
     cluster.replace_in_cluster_file("buffer_bytes = 2_000_000", "buffer_bytes = 40_000_000")
+    cluster.replace_in_cluster_file("slot_bytes = 4096", "slot_bytes = 9_100_000")
+    cluster.replace_in_cluster_file("slot_count = 64", "slot_count = 2")
     data_directory = cluster.get_data_directory(SENDERS[0])
     data_directory.mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=70m", "tmpfs", data_directory], check=True)
     cluster.start_cluster()
     producers = start_run(cluster)
-    publish_frames(producers, range(FRAME_COUNT))
+    for frame_id in range(FRAME_COUNT):
+        for producer, size_bytes in zip(producers, (piece_bytes, 1), strict=True):
+            loan = producer.loan_buffer(size_bytes)
+            loan.payload[:] = frame_id + 1
+            assert producer.publish_loan(1, frame_id, loan)
+        assert wait_for_outcomes(producers[0], 1) == {frame_id: "saved"}
+    del loan
     for producer in producers:
         producer.close()
 
     buffer = data_directory / "pieces.buffer"
     buffer.unlink()
     wait_until(lambda: buffer.exists() or cluster.nodes[SENDERS[0]].poll() is not None)
-    if buffer.exists():
-        with open_producer(cluster, SENDERS[0]) as producer:
-            (directory / "held_piece_count").write_text(str(len(producer.get_held_pieces())))
+    with open_producer(cluster, SENDERS[0]) as producer:
+        assert len(producer.get_held_pieces()) == FRAME_COUNT
+    wait_until(lambda: buffer.stat().st_blocks * 512 >= buffer.stat().st_size)
+
+    for name in RECEIVERS:
+        cluster.kill_node(name, wipes_disk=True)
+    for name in RECEIVERS:
+        cluster.start_node(name)
+    consumers = [tfb.FrameConsumer(cluster.get_data_directory(name)) for name in RECEIVERS]
+    for _ in range(FRAME_COUNT):
+        with wait_until(
+            lambda: next(filter(None, (consumer.acquire_frame(0) for consumer in consumers)), None)
+        ) as frame:
+            assert bytes(frame.pieces[0]) == bytes([frame.frame_id + 1]) * piece_bytes
 
 
-# See journal/bugs/deleted-buffer-needs-double-space.md.
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="it reserves a second buffer")
-def test_deleted_buffer_is_restored_if_only_one_buffer_fits(tmp_path, capfd):
-    delete_buffer_of_running_sender(directory=tmp_path)
-    log, count_file = capfd.readouterr().err, tmp_path / "held_piece_count"
-    if not count_file.exists() and "No space left on device" in log:
-        raise KnownIssueError(log)
-    assert count_file.exists(), log
-    assert int(count_file.read_text()) == FRAME_COUNT
+# The larger pieces do not fit beside the deleted buffer either.
+@pytest.mark.parametrize("piece_bytes", [300, 9_000_000])
+def test_deleted_buffer_is_restored_if_only_one_buffer_fits(tmp_path, piece_bytes):
+    deliver_pieces_of_a_deleted_buffer(directory=tmp_path, piece_bytes=piece_bytes)

@@ -39,15 +39,15 @@ def test_buffer_that_names_no_sender_gives_no_wrong_bytes(operator_cluster, buff
     with buffer_path.open("r+b") as buffer:  # As in release 0.2.0.
         buffer.seek(OWNER_OFFSET)
         buffer.write(bytes(16))
-    operator_cluster.start_node(SENDERS[1])
-    log_path = operator_cluster.directory / "receivers.log"
+    log_path = operator_cluster.directory / "nodes.log"
     with log_path.open("a") as log:
-        for name in RECEIVERS:
+        for name in [SENDERS[1], *RECEIVERS]:
             operator_cluster.start_node(name, stderr=log)
     (release,) = wait_until(lambda: operator_cluster.select_records("frame_released"))
     (save,) = operator_cluster.select_records("frame_saved")
     assert (release["result"], release["frame_digest"]) == ("lost", save["frame_digest"])
     assert "frame_digest_differs" in log_path.read_text()
+    assert "buffer_owner_assumed" in log_path.read_text()
 
 
 def test_buffer_of_another_sender_gives_no_wrong_bytes(operator_cluster, tmp_path, buffer_path):
