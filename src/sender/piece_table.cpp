@@ -796,6 +796,7 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
 }
 
 std::vector<SentPiece> PieceTable::list_sent_pieces(const HistorySummary& journal) const {
+  if (options_.release_on_saved) return {};  // The restored save would release the only copy.
   std::vector<SentPiece> sent_pieces;
   for (const auto& [key, frame_bytes] : journal.assigned_frames) {
     if (sent_pieces.size() == kMaxPartFrameCount) break;

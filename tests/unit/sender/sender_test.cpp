@@ -34,6 +34,7 @@ struct RecordedOutput : SenderOutput {
         unserved_reasons.push_back(status->unavailable.find_outcome(open.key));
       }
     }
+    if (const auto* reply = std::get_if<SentPieceReply>(&decoded)) sent_pieces = reply->pieces;
     if (std::get_if<RegisterSender>(std::get_if<NodeReport>(&decoded)) != nullptr) {
       registrations.push_back(replica);
     }
@@ -42,6 +43,9 @@ struct RecordedOutput : SenderOutput {
   void end_transfer(AttemptId attempt) override { ended_transfers.push_back(attempt); }
   void report_outcome(PieceHandle /*piece*/, Outcome outcome) override {
     outcomes.push_back(outcome);
+  }
+  std::optional<std::uint64_t> find_checksum(PieceHandle /*piece*/) const override {
+    return checksum;
   }
   void release_piece(PieceHandle piece) override { releases.push_back(piece); }
   void announce_run(const RunInfo& /*run*/) override {}
@@ -55,6 +59,8 @@ struct RecordedOutput : SenderOutput {
   std::vector<AttemptId> transfers;
   std::vector<Outcome> outcomes;
   std::vector<PieceHandle> releases;
+  std::optional<std::uint64_t> checksum;
+  std::vector<SentPiece> sent_pieces;  // Of the latest reply.
   Bytes stored_state;
   OutcomeRanges unavailable;  // Of the latest status that had any.
   std::size_t piece_report_count = 0;
@@ -68,10 +74,11 @@ class SenderTest : public testing::Test {
 
   void start_sender(const std::vector<PublishedPiece>& stored_pieces,
                     std::uint64_t registered_token = kToken) {
-    sender_.emplace(
-        SenderOptions{
-            .process_token = kToken, .clock_id = clock_id_, .stored_state = output_.stored_state},
-        output_);
+    sender_.emplace(SenderOptions{.process_token = kToken,
+                                  .release_on_saved = release_on_saved_,
+                                  .clock_id = clock_id_,
+                                  .stored_state = output_.stored_state},
+                    output_);
     for (const PublishedPiece& piece : stored_pieces) sender_->add_piece(piece, now_);
     for (ReplicaIndex replica = 0; replica < 3; ++replica) {
       sender_->set_replica_connected(replica, true);
@@ -126,6 +133,7 @@ class SenderTest : public testing::Test {
   LogPosition position_ = 1;
   RecordedOutput output_;
   std::uint64_t clock_id_ = 1;
+  bool release_on_saved_ = false;
   std::optional<Sender> sender_;
 };
 
@@ -593,6 +601,21 @@ TEST_F(SenderTest, SendsAPieceThatAwaitsTheLedgerIfItsSaveIsRestored) {
     EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
     receive_events({FrameReleased{kKey}});
     EXPECT_THAT(output_.releases, ElementsAre(kHandle));
+  }
+}
+
+TEST_F(SenderTest, ListsAPieceForARestorationOnlyIfItIsSentCompletelyAndWillBeKept) {
+  for (const bool release_on_saved : {false, true}) {
+    output_ = {};
+    release_on_saved_ = release_on_saved;
+    start_sender({});
+    publish_piece();
+    receive_events({FrameAssigned{kKey, kAttempt}});
+    receive_message(SentPieceRequest{});
+    EXPECT_THAT(output_.sent_pieces, IsEmpty());
+    output_.checksum = 7;
+    receive_message(SentPieceRequest{});
+    EXPECT_EQ(output_.sent_pieces.size(), release_on_saved ? 0 : 1);
   }
 }
 
