@@ -40,6 +40,9 @@ A trace of one receiver showed 50 wake-ups per paced frame:
 The counts are per frame. The receivers need 0.79 of their time, but the sum only 0.96: on one machine, a prompt acknowledgement is processed
 in the sender's `sendmsg`.
 
+With unlimited links (`crashes.toml`, measured likewise, one run each), only B and C apply: 17.9 to 14.6 wake-ups per frame and 1.01 to 0.94 core in the
+receivers, with the same segments and latency. The first 9 s of `slow_links.toml` went from 128 to 102 wake-ups, also with the same latency.
+
 ### A: the poll
 
 The declared link cannot complete a frame sooner than the wire time of its missing bytes, so a third of that was needless caution. It stays
@@ -49,6 +52,10 @@ of such pieces can lose one sleep. The sockets are now read before every progres
 **Costs.** A probe for an overdue piece leaves up to 20 ms later while other pieces arrive. An emulated link passes a burst of 16 KB at once,
 which beats the bound: a tenth of `backlog_scans.toml` had a p50 of 52.6 ms instead of 48 to 52. Waking one chunk earlier made that 49.9 and
 50.7, against 47.9 and 49.2, at 7.8 wake-ups per frame instead of 10.7.
+
+In 9 s of `fast_links.toml`, A to D had a p99 of 1,092, 1,309 (177 drops) and 439 ms, against 358, 358 and 1,587 without them: on the busy
+machine, both versions sometimes fell into mass revocations. With a faster leader, neither did. A alone then had a p50 of 277 and 281 ms
+against 276 and 278, and maxima of 335 and 379 against 333 and 353.
 
 ### D: acknowledgements
 
@@ -97,7 +104,7 @@ frame's 700 segments are 240 pieces, 240 acknowledgements and about 170 between 
 for the senders' batches, 20 in the replicas and 18 in the receivers. Fewer batches cost latency.
 
 In the wide shape, pieces and their acknowledgements are 1,200 of about 1,400 packets per frame. Plain TCP holds that rate on separate
-machines with little margin, and tfb had 2.8 packets per piece there ([where the time goes](where-the-time-goes.md)). E removes 1% of all
-packets, and a tenth of each replica's. With 15 to 50 ms of delay on four paths in ten, a sender also wrote one needless tail probe per ten
+machines with little margin, and tfb had 2.8 packets per piece there ([where the time goes](where-the-time-goes.md)). By arithmetic, E removes 1% of
+all packets, and a tenth of each replica's. With 15 to 50 ms of delay on four paths in ten, a sender also wrote one needless tail probe per ten
 pieces, because any acknowledgement refunds a probe; that is unchanged. Only a transport without an acknowledgement per piece, or a weaker
 balance, would halve the packets.
