@@ -94,6 +94,19 @@ std::string format_hung_workers(const Json& workers) {
   return text + fmt::format("            and {} more\n", workers.size() - kMaxLineCount);
 }
 
+std::string format_replica_faults(const Json& status) {
+  std::string text;
+  for (const Json& replica : status["replicas"]) {
+    if (replica["is_disk_full"] == true)
+      text += fill_template("            {name}: DISK FULL\n", replica);
+    if (replica["is_disk_blocked"] == true)
+      text += fill_template("            {name}: DISK BLOCKED\n", replica);
+    if (replica["role"] == "leader" || replica["role"] == "follower") continue;
+    text += fill_template("            {name}: {role} ({error})\n", replica);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_replicas(const Json& replicas) {
@@ -103,15 +116,7 @@ std::string format_replicas(const Json& replicas) {
 }
 
 std::string format_status(const Json& status) {
-  std::string text = "Schedulers  " + format_majority(status);
-  for (const Json& replica : status["replicas"]) {
-    if (replica["is_disk_full"] == true)
-      text += fill_template("            {name}: DISK FULL\n", replica);
-    if (replica["is_disk_blocked"] == true)
-      text += fill_template("            {name}: DISK BLOCKED\n", replica);
-    if (replica["role"] == "leader" || replica["role"] == "follower") continue;
-    text += fill_template("            {name}: {role} ({error})\n", replica);
-  }
+  std::string text = "Schedulers  " + format_majority(status) + format_replica_faults(status);
   if (status["answered_by"].is_null()) return text;
   text += fill_template(
       "Run         {run/run_id}, {run/state}, from frame {run/first_frame_id}, with "
