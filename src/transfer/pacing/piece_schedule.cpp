@@ -38,6 +38,12 @@ Duration ReceiverLink::get_slack() const {
   return std::min(kQueueDelay, get_wire_time(share_bytes) / kQueueMargin);
 }
 
+// With the slack, that spans the 10 ms between a decision batch and the sender's status.
+Duration ReceiverLink::get_max_lateness() const {
+  const Duration lateness = get_slack() / kPollDivisor;
+  return lateness >= kWakeupRoundTrip ? lateness : Duration();
+}
+
 // N sources whose periods differ drift through all phases, and then queue up to twice the square
 // root of N chunks.
 double ReceiverLink::get_chunk_bytes() const {

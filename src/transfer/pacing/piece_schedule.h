@@ -25,6 +25,10 @@ struct ReceiverLink {
   double get_queue_bytes() const;
   // How long before its due time a chunk may be sent, so that several share one wake-up.
   Duration get_slack() const;
+  // How long after its due time a chunk may wait for a wake-up that happens anyway. If that
+  // would be too short to save one, it is 0, and chunks go early only together with one that is
+  // due.
+  Duration get_max_lateness() const;
   // The size of chunk whose coincidences fit in the queue.
   double get_chunk_bytes() const;
   // The largest piece that may share a chunk with others, and is then never cut.

@@ -232,7 +232,7 @@ bool SendScheduler::is_writing(ReceiverId receiver_id) const {
 
 TimePoint SendScheduler::get_next_deadline() const {
   const TimePoint deadline =
-      std::min({release_time_, window_.get_next_poll_time(), prober_.get_next_deadline()});
+      std::min({release_deadline_, window_.get_next_poll_time(), prober_.get_next_deadline()});
   if (!find_writable_receiver()) return deadline;
   const TimePoint vacancy_time = writing_.size() < max_write_count_
                                      ? TimePoint()
@@ -389,9 +389,10 @@ void SendScheduler::update_flow(Flow& flow, TimePoint now) {
   if (due_time == kNever) return;
   if (due_time <= now) return mark_ready(flow, due_time);
   flow.state = FlowState::kWaiting;
-  waiting_.push_back(
-      {flow.greeting.receiver_id, due_time - flow.greeting.link.get_slack(), due_time});
-  release_time_ = std::min(release_time_, due_time);
+  const ReceiverLink& link = flow.greeting.link;
+  waiting_.push_back({flow.greeting.receiver_id, due_time - link.get_slack(), due_time,
+                      due_time + link.get_max_lateness()});
+  plan_release(waiting_.back());
 }
 
 void SendScheduler::mark_ready(Flow& flow, TimePoint due_time) {
@@ -401,13 +402,23 @@ void SendScheduler::mark_ready(Flow& flow, TimePoint due_time) {
                 {flow.greeting.receiver_id, publish_time, due_time});
 }
 
-// Chunks go early only together with one that is due, not at any wake-up: the decision stream wakes
-// all senders at the same moment, which would send each receiver a whole period's bytes at once.
+// Releases are half a slack apart, so that a loop that wakes often still writes in batches.
+void SendScheduler::plan_release(const Entry& entry) {
+  const Duration slack = entry.due_time - entry.time;
+  release_deadline_ = std::min(release_deadline_, entry.release_deadline);
+  release_time_ = std::min(release_time_, release_deadline_);
+  if (entry.release_deadline == entry.due_time) return;
+  release_time_ = std::min(release_time_, std::max(entry.time, latest_release_time_ + slack / 2));
+}
+
+// The decision stream wakes all senders at once. A receiver's queue then gets the bytes of the
+// slack and the lateness together, which are at most a third of its size.
 void SendScheduler::release_waiting_flows(TimePoint now) {
-  release_time_ = kNever;
+  latest_release_time_ = now;
+  release_time_ = release_deadline_ = kNever;
   std::erase_if(waiting_, [&](const Entry& entry) {
     if (entry.time > now) {
-      release_time_ = std::min(release_time_, entry.due_time);
+      plan_release(entry);
       return false;
     }
     mark_ready(*find_flow(entry.receiver_id), entry.due_time);

@@ -119,6 +119,7 @@ class SendScheduler {
     // counting against max_write_count.
     TimePoint time;
     TimePoint due_time{};
+    TimePoint release_deadline{};  // In waiting_.
   };
 
   Flow* find_flow(ReceiverId receiver_id);
@@ -140,6 +141,7 @@ class SendScheduler {
   void dequeue_flow(Flow& flow);
   void update_flow(Flow& flow, TimePoint now);
   void mark_ready(Flow& flow, TimePoint due_time);
+  void plan_release(const Entry& entry);
   void release_waiting_flows(TimePoint now);
 
   const std::uint64_t link_bytes_per_s_;  // As declared, or 0.
@@ -151,7 +153,9 @@ class SendScheduler {
   std::vector<Entry> ready_;  // Newest first.
   std::vector<Entry> writing_;
   std::vector<ReceiverId> grown_receivers_;  // A group has grown since their update_flow.
-  TimePoint release_time_ = kNever;          // No due time in waiting_ is earlier.
+  TimePoint release_time_ = kNever;          // From then on, a wake-up releases from waiting_.
+  TimePoint release_deadline_ = kNever;      // None in waiting_ is earlier.
+  TimePoint latest_release_time_ = kLongAgo;
   SendWindow window_;
   EchoProber prober_;
   std::optional<ReceiverId> follower_id_;  // Of the latest write, if it had is_followed.

@@ -114,8 +114,8 @@ INSTANTIATE_TEST_SUITE_P(Links, IncastTest,
                                          IncastCase{4, 9'000'000, 1, 12'500'000'000, 4 << 20},
                                          IncastCase{240, 9'000'000, 0.3, 12'500'000'000, 4 << 20}));
 
-TEST_P(IncastTest, TwoFramesFillTheReceiversLinkAndFitItsQueue) {
-  const IncastCase& parameters = GetParam();
+// Besides at their deadlines, all senders wake at each multiple of wakeup_period.
+void check_two_frames(const IncastCase& parameters, Duration wakeup_period) {
   const ReceiverLink link{parameters.bytes_per_s, parameters.queue_bytes, parameters.sender_count};
   std::mt19937 random(1);
   std::lognormal_distribution<double> factor(0, parameters.size_sigma);
@@ -131,7 +131,8 @@ TEST_P(IncastTest, TwoFramesFillTheReceiversLinkAndFitItsQueue) {
     sender.scheduler.connect_receiver({ReceiverId{0}, kIncarnation, SenderId(index), link}, kStart);
     for (const int frame : {0, 1})
       sender.add_piece(frame, sizes[index], frame_bytes, ReceiverId{0});
-    sender.run_for(10s);
+    while (sender.scheduler.count_queued_pieces() > 0) sender.run_for(wakeup_period);
+    sender.run_for(1s);
     for (const auto& write : sender.writes) {
       arrivals.emplace(write.time, write.end_bytes - write.offset_bytes);
     }
@@ -143,6 +144,30 @@ TEST_P(IncastTest, TwoFramesFillTheReceiversLinkAndFitItsQueue) {
     ASSERT_LT(idle_time - time, link.get_wire_time(link.queue_bytes));
   }
   EXPECT_LT(to_seconds(idle_time - kStart), 1.06 * to_seconds(link.get_wire_time(2 * frame_bytes)));
+}
+
+TEST_P(IncastTest, TwoFramesFillTheReceiversLinkAndFitItsQueue) {
+  check_two_frames(GetParam(), 10s);
+}
+
+TEST_P(IncastTest, TwoFramesFitTheQueueIfAllSendersWakeAtOnce) {
+  const ReceiverLink link{GetParam().bytes_per_s, GetParam().queue_bytes};
+  check_two_frames(GetParam(), link.get_slack() + link.get_max_lateness());
+}
+
+TEST(SendSchedulerTest, NeedsNoTimerForChunksIfItIsWokenEvery10Ms) {
+  ModelSender sender;
+  for (std::uint32_t index = 0; index < 180; ++index) {
+    const ReceiverId receiver_id{index};
+    sender.scheduler.connect_receiver({receiver_id, kIncarnation, {}, {5'625'000, 192 << 10, 240}},
+                                      sender.now);
+    sender.add_piece(index, 4000, 1'000'000, receiver_id);
+    if (index % 4 == 3) sender.run_for(10ms);
+  }
+  // The window opens during the first writes, which takes polls.
+  const auto later_writes = std::span(sender.writes).subspan(50);
+  EXPECT_GT(later_writes.size(), 80);
+  for (const auto& write : later_writes) ASSERT_EQ((write.time - kStart) % 10ms, 0ns);
 }
 
 TEST(SendSchedulerTest, WritesAtTheSameTimesIfAllSizesAndRatesAreScaled) {
