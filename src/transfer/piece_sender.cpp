@@ -4,9 +4,9 @@
 
 #include "base/codec.h"
 #include "net/listener.h"
+#include "protocol/frame_map.h"
 #include "transfer/data_socket.h"
 #include "transfer/outgoing_connection.h"
-#include "transfer/outgoing_pieces.h"
 
 namespace tfb {
 
@@ -34,17 +34,18 @@ class PieceSender::Implementation {
 
   void start_transfer(const Transfer& transfer, PieceSource source) {
     source.file = buffer_file_;
-    if (!pieces_.add_piece(transfer.attempt, {source, transfer.receiver_id})) return;
+    if (pieces_.contains(transfer.attempt)) return;
+    pieces_[transfer.attempt] = {source, transfer.receiver_id};
     std::uint64_t size_bytes = 0;
     for (const ByteView segment : source.segments) size_bytes += segment.size();
     context_.scheduler.add_piece(transfer, size_bytes, context_.loop.get_time());
   }
 
   void end_transfer(AttemptId attempt) {
-    const OutgoingPiece* const piece = pieces_.find_piece(attempt);
-    if (piece == nullptr) return;
-    const ReceiverId receiver_id = piece->receiver_id;
-    pieces_.remove_piece(attempt);
+    const auto entry = pieces_.find(attempt);
+    if (entry == pieces_.end()) return;
+    const ReceiverId receiver_id = entry->second.receiver_id;
+    pieces_.erase(attempt);
     // The connection's memory is cold, and most transfers end without it.
     if (context_.scheduler.is_writing(receiver_id)) {
       find_connection(receiver_id)->abandon_piece(attempt);
@@ -93,8 +94,14 @@ class PieceSender::Implementation {
   }
 
  private:
+  struct OutgoingPiece {
+    PieceSource source;
+    ReceiverId receiver_id{};
+    bool was_begun = false;  // On any connection.
+  };
+
   const PieceSource& read_source(AttemptId attempt, const PieceWrite& write) {
-    OutgoingPiece& piece = *pieces_.find_piece(attempt);
+    OutgoingPiece& piece = pieces_.at(attempt);
     if (write.offset_bytes == 0 && std::exchange(piece.was_begun, true))
       ++context_.counters.resent_piece_count;
     return piece.source;
@@ -102,7 +109,7 @@ class PieceSender::Implementation {
 
   UninitializedBytes pack_pieces(const PieceWrite& write) {
     for (std::uint32_t index = 0; index < write.packed_count; ++index)
-      prefetch_piece(pieces_.find_piece(AttemptId{to_integer(write.attempt) + index})->source);
+      prefetch_piece(pieces_.at(AttemptId{to_integer(write.attempt) + index}).source);
     UninitializedBytes payload = allocate_bytes(write.end_bytes);
     std::span rest(payload.get(), write.end_bytes);
     for (std::uint32_t index = 0; index < write.packed_count; ++index)
@@ -143,7 +150,7 @@ class PieceSender::Implementation {
 
   SenderContext context_;
   const MappedFile* const buffer_file_;
-  OutgoingPieces pieces_;
+  FrameMap<OutgoingPiece, AttemptId> pieces_;  // From start_transfer to end_transfer.
   std::vector<std::unique_ptr<OutgoingConnection>> connections_;  // By ReceiverId.
   Timer flush_timer_;  // Only wakes the loop, whose owner then calls flush_transfers.
   Listener listener_;
