@@ -122,6 +122,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [speed](speed.md): CPU time and the highest rate at the full shape.
 - [event-loop](event-loop.md): The event loop, and the scheduler's wake-ups.
 - [paced-path-cpu](paced-path-cpu.md): CPU time of the paced path.
+- [cost-per-packet](cost-per-packet.md): A sender's cost per packet and per wake-up.
 - [wake-ups](wake-ups.md): A receiver's wake-ups and packets.
 - [sender-cost](sender-cost.md): A sender's cost per piece outside the transport.
 - [scheduler-memory](scheduler-memory.md): A replica's memory in long runs.
