@@ -36,6 +36,11 @@ comparison of outcomes and deliveries, so they do not show that no frame was los
 | 100,000 | Failed. Steps of up to 52 ms and no drop until the workers' stall, which had a step of 521 ms and an election. After the forced recovery, a query found no leader | 112 to 182 | 252 |
 | 1,000,000 | Failed. The commands caused an election. The concurrent run dropped 150 frames in the commands, 121 in the failover and 774 in the retirement, which had a step of 3,004 ms. In the workers' stall, the replicas had no leader | 720 to 808 | 456 |
 
+With the busy notices and without the exclusion's scans, one run of 100,000 frames on 60 receivers at 3 kHz, on four CPUs of a busy machine,
+ended every step without an election that had no fault. The longest steps were 385 ms in the workers' stall and 767 ms in the forced recovery. In the
+busiest half seconds, up to 72% of a replica's samples were in `ReceiverRecord::remove_frame` and `memmove`, and after the recovery up to 69% in the sort and search of
+`list_free_extents`. Both take time proportional to one receiver's frames, for each frame. The shape of the table above was not run again.
+
 With `slot_bytes`, 280 receivers of 4,096 slots need 78 GB, which was more than the benchmark's tmpfs, so it now uses `buffer_bytes`.
 
 The main job, alternately on an otherwise idle machine of 32 cores, with the fixes of saved frames and limits (`a2e4a3a9`). No run dropped a frame.
