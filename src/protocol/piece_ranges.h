@@ -5,7 +5,6 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <iterator>
 #include <span>
 #include <utility>
 
@@ -70,42 +69,25 @@ class PieceRangeWriter {
   PieceReport previous_;
 };
 
-// Iterates over the PieceReport of each piece in a list of ranges, which may have any content.
-class PieceRangeReader {
- public:
-  explicit PieceRangeReader(std::span<const PieceRange> ranges) : ranges_(ranges) { begin_range(); }
-
-  PieceRangeReader begin() const { return *this; }
-  static std::default_sentinel_t end() { return {}; }
-  bool operator==(std::default_sentinel_t /*end*/) const { return ranges_.empty(); }
-  PieceReport operator*() const { return piece_; }
-
-  void operator++() {
-    if (successors_.size() < PieceRange::kSuccessorBytes) {
-      ranges_ = ranges_.subspan(1);
-      return begin_range();
+// Calls `visit` with the PieceReport of each piece in `ranges`, which may have any content.
+template <typename Visitor>
+void visit_pieces(std::span<const PieceRange> ranges, Visitor visit) {
+  for (const PieceRange& range : ranges) {
+    visit(PieceReport{range.frame_id, range.size_bytes, range.age});
+    FrameId frame_id = range.frame_id;
+    // No message has enough steps to overflow this.
+    std::int64_t age_us = std::clamp<std::int64_t>(range.age.count(), 0, INT64_MAX / 2);
+    for (ByteView bytes = range.successors; bytes.size() >= PieceRange::kSuccessorBytes;
+         bytes = bytes.subspan(PieceRange::kSuccessorBytes)) {
+      std::uint32_t size_word = 0;
+      std::int16_t step_us = 0;
+      std::memcpy(&size_word, bytes.data(), sizeof size_word);
+      std::memcpy(&step_us, &bytes[3], sizeof step_us);
+      frame_id += static_cast<FrameId>(static_cast<std::int8_t>(bytes[5]));
+      age_us -= step_us;
+      visit(PieceReport{frame_id, size_word & PieceRange::kMaxSuccessorSize, age_us * 1us});
     }
-    std::uint32_t size_word = 0;
-    std::int16_t step_us = 0;
-    std::memcpy(&size_word, successors_.data(), sizeof size_word);
-    std::memcpy(&step_us, &successors_[3], sizeof step_us);
-    const auto id_step = static_cast<FrameId>(static_cast<std::int8_t>(successors_[5]));
-    successors_ = successors_.subspan(PieceRange::kSuccessorBytes);
-    piece_ = {piece_.frame_id + id_step, size_word & PieceRange::kMaxSuccessorSize,
-              std::clamp(piece_.age, 0us, std::chrono::microseconds::max() / 2) - step_us * 1us};
   }
-
- private:
-  void begin_range() {
-    if (ranges_.empty()) return;
-    const PieceRange& range = ranges_.front();
-    piece_ = {range.frame_id, range.size_bytes, range.age};
-    successors_ = range.successors;
-  }
-
-  std::span<const PieceRange> ranges_;
-  ByteView successors_;
-  PieceReport piece_;
-};
+}
 
 }  // namespace tfb

@@ -11,6 +11,7 @@ namespace tfb {
 namespace {
 
 constexpr std::chrono::microseconds kMaxAge = 24h;
+constexpr std::size_t kSliceSize = 64;  // In pieces. The slice and its frames fit the first cache.
 
 // It is coarse, so that the other senders' times seldom move a frame in age_order_.
 std::int64_t get_age_rank(TimePoint first_piece_time) {
@@ -34,9 +35,9 @@ void FrameTracker::set_frame_rate(double frame_rate_hz) {
 
 void FrameTracker::begin_run(TimePoint now) {
   frames_.clear();
-  frame_memory_.release();
-  frame_index_.assign(1, nullptr);
   age_order_.clear();
+  frame_memory_.release();
+  frame_index_.assign(1, frames_.end());
   started_frame_counts_.assign(kMaxSenderCount, {});
   readouts_.assign(kMaxSenderCount, {});
   lagging_frame_id_.reset();
@@ -129,46 +130,68 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
     readouts_.at(to_integer(status.sender_id)).stop_report = status.stop_report;
   }
   if (!partition_.run.is_active()) return complete_frames;
-  const std::vector<SenderId>* latest_set = &partition_.run.senders;
-  bool is_in_set = partition_.run.contains_sender(status.sender_id);
-  const bool has_one_set =
-      state_.list_stopping_runs(partition_).empty() && partition_.run.sender_sets.is_empty();
-  for (const PieceReport piece : PieceRangeReader(status.pieces)) {
-    const std::vector<SenderId>& senders =
-        has_one_set ? *latest_set : state_.get_senders(partition_, piece.frame_id);
-    if (std::exchange(latest_set, &senders) != &senders)
-      is_in_set = std::ranges::binary_search(senders, status.sender_id);
-    if (!is_in_set) continue;
-    const std::size_t sender_count = senders.size();
-    const Duration age = std::clamp(piece.age, 0us, kMaxAge);
-    Frame* frame = find_indexed_frame(piece.frame_id);
-    if (frame == nullptr) frame = find_or_add_frame(piece.frame_id, status.sender_id, age, now);
-    if (frame == nullptr) continue;
-    if (now - age < frame->first_piece_time) lower_first_piece_time(*frame, now - age);
-    std::uint64_t& bits = frame->piece_bits.at(to_integer(status.sender_id) / 64);
-    const std::uint64_t sender_bit = std::uint64_t{1} << to_integer(status.sender_id) % 64;
-    if ((bits & sender_bit) != 0) continue;
-    bits |= sender_bit;
-    const std::uint64_t size_bytes = std::min(piece.size_bytes, kMaxPieceBytes);
-    frame->frame_bytes += get_aligned_size(size_bytes);
-    frame->payload_bytes += size_bytes;
-    if (size_bytes > frame->largest_piece.size_bytes)
-      frame->largest_piece = {status.sender_id, size_bytes};
-    frame->last_sender = status.sender_id;
-    frame->last_piece_time = now;
-    const bool is_latest = now - age > frame->last_publish_time;
-    frame->last_publisher = is_latest ? status.sender_id : frame->last_publisher;
-    frame->last_publish_time = std::max(frame->last_publish_time, now - age);
-    ++frame->piece_count;
-    if (frame->piece_count == sender_count / 2 + 1) {
-      activity_time_ = now;
-      position_.record_frame(piece.frame_id, frame->first_piece_time, now);
-    }
-    if (frame->piece_count == sender_count) complete_frames.push_back(piece.frame_id);
-  }
+  std::array<SlicePiece, kSliceSize> slice;
+  std::size_t count = 0;
+  visit_pieces(status.pieces, [&](PieceReport piece) {
+    slice[count++] = {piece.frame_id, std::min(piece.size_bytes, kMaxPieceBytes),
+                      now - std::clamp(piece.age, 0us, kMaxAge)};
+    if (count < slice.size()) return;
+    add_pieces(status.sender_id, slice, now, complete_frames);
+    count = 0;
+  });
+  add_pieces(status.sender_id, std::span(slice).first(count), now, complete_frames);
   if (!complete_frames.empty()) completion_time_ = now;
   record_readout(status, now);
   return complete_frames;
+}
+
+// The lookups come first, so that their loads overlap. Between the stores of the second pass, each
+// would wait for the previous piece's. See journal/status-merging.md.
+void FrameTracker::add_pieces(SenderId sender_id, std::span<SlicePiece> pieces, TimePoint now,
+                              std::vector<FrameId>& complete_frames) {
+  const std::size_t word_index = to_integer(sender_id) / 64;
+  const std::uint64_t sender_bit = std::uint64_t{1} << to_integer(sender_id) % 64;
+  for (SlicePiece& piece : pieces) {
+    piece.frame = find_indexed_frame(piece.frame_id);
+    if (piece.frame != nullptr) piece.word = &piece.frame->piece_bits.at(word_index);
+  }
+  const std::vector<SenderId>* senders = &partition_.run.senders;
+  std::size_t sender_count = senders->size();
+  bool is_in_set = partition_.run.contains_sender(sender_id);
+  const bool has_one_set =
+      state_.list_stopping_runs(partition_).empty() && partition_.run.sender_sets.is_empty();
+  for (auto [frame_id, size_bytes, publish_time, frame, word] : pieces) {
+    if (!has_one_set) {
+      const std::vector<SenderId>& next = state_.get_senders(partition_, frame_id);
+      if (std::exchange(senders, &next) != &next)
+        is_in_set = std::ranges::binary_search(next, sender_id);
+      sender_count = next.size();
+    }
+    if (!is_in_set) continue;
+    if (frame == nullptr) {
+      frame = find_or_add_frame(frame_id, sender_id, now - publish_time, now);
+      if (frame == nullptr) continue;
+      word = &frame->piece_bits.at(word_index);
+    }
+    if (publish_time < frame->first_piece_time) lower_first_piece_time(*frame, publish_time);
+    if ((*word & sender_bit) != 0) continue;
+    *word |= sender_bit;
+    frame->frame_bytes += get_aligned_size(size_bytes);
+    frame->payload_bytes += size_bytes;
+    if (size_bytes > frame->largest_piece.size_bytes)
+      frame->largest_piece = {sender_id, size_bytes};
+    frame->last_sender = sender_id;
+    frame->last_piece_time = now;
+    const bool is_latest = publish_time > frame->last_publish_time;
+    frame->last_publisher = is_latest ? sender_id : frame->last_publisher;
+    frame->last_publish_time = std::max(frame->last_publish_time, publish_time);
+    ++frame->piece_count;
+    if (frame->piece_count == sender_count / 2 + 1) {
+      activity_time_ = now;
+      position_.record_frame(frame_id, frame->first_piece_time, now);
+    }
+    if (frame->piece_count == sender_count) complete_frames.push_back(frame_id);
+  }
 }
 
 void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
@@ -196,7 +219,7 @@ void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
 FrameTracker::Frame* FrameTracker::find_or_add_frame(FrameId frame_id, SenderId sender_id,
                                                      Duration age, TimePoint now) {
   if (const auto entry = frames_.find(frame_id); entry != frames_.end()) {
-    index_frame(entry->second);
+    index_frame(entry);
     return &entry->second;
   }
   const bool is_expired = age >= timing_.get_drop_age();
@@ -215,26 +238,27 @@ FrameTracker::Frame* FrameTracker::find_or_add_frame(FrameId frame_id, SenderId 
 FrameTracker::Frame& FrameTracker::add_frame(FrameId frame_id, TimePoint first_piece_time,
                                              SenderId first_sender, bool was_expired) {
   if (frames_.size() == frame_index_.size()) {
-    frame_index_.assign(4 * frames_.size(), nullptr);
-    for (auto& entry : frames_) index_frame(entry.second);
+    frame_index_.assign(4 * frames_.size(), frames_.end());
+    for (auto entry = frames_.begin(); entry != frames_.end(); ++entry) index_frame(entry);
   }
   ++started_frame_counts_.at(to_integer(first_sender))[was_expired];
-  age_order_.emplace_hint(age_order_.end(), get_age_rank(first_piece_time), frame_id);
   Frame frame{.frame_id = frame_id,
               .first_piece_time = first_piece_time,
               .first_sender = first_sender,
               .was_expired = was_expired,
-              .piece_bits = PieceBits(state_.senders.size() / 64 + 1, &frame_memory_)};
-  Frame& added = frames_.emplace_hint(frames_.end(), frame_id, std::move(frame))->second;
-  index_frame(added);
-  return added;
+              .piece_bits = PieceBits(state_.senders.size() / 64 + 1, &frame_memory_),
+              .age_entry = age_order_.emplace_hint(age_order_.end(), get_age_rank(first_piece_time),
+                                                   frame_id)};
+  const auto entry = frames_.emplace_hint(frames_.end(), frame_id, std::move(frame));
+  index_frame(entry);
+  return entry->second;
 }
 
 void FrameTracker::lower_first_piece_time(Frame& frame, TimePoint time) {
   const std::int64_t previous_rank = get_age_rank(std::exchange(frame.first_piece_time, time));
   if (previous_rank == get_age_rank(time)) return;
-  age_order_.erase({previous_rank, frame.frame_id});
-  age_order_.emplace(get_age_rank(time), frame.frame_id);
+  frame.age_entry = age_order_.emplace_hint(age_order_.erase(frame.age_entry), get_age_rank(time),
+                                            frame.frame_id);
 }
 
 std::vector<FrameId> FrameTracker::list_oldest_frames(TimePoint max_time,
@@ -249,7 +273,9 @@ std::vector<FrameId> FrameTracker::list_oldest_frames(TimePoint max_time,
 }
 
 void FrameTracker::remove_frames(FrameRange range) {
-  auto entry = frames_.lower_bound(range.first);
+  auto entry = find_indexed_frame(range.first) != nullptr
+                   ? frame_index_[get_index_slot(range.first)]
+                   : frames_.lower_bound(range.first);
   while (entry != frames_.end() && entry->first <= range.last) {
     const Frame& frame = entry->second;
     if (2 * frame.piece_count < state_.get_senders(partition_, frame.frame_id).size() &&
@@ -260,11 +286,12 @@ void FrameTracker::remove_frames(FrameRange range) {
         started_frame_counts_.at(to_integer(frame.first_sender))[frame.was_expired];
     check_invariant(started_count > 0, "a tracked frame counts for its first sender");
     --started_count;
-    const bool was_ordered =
-        age_order_.erase({get_age_rank(frame.first_piece_time), frame.frame_id}) > 0;
-    check_invariant(was_ordered, "a tracked frame is ordered by its age");
+    check_invariant(
+        *frame.age_entry == std::pair(get_age_rank(frame.first_piece_time), frame.frame_id),
+        "a tracked frame is ordered by its age");
+    age_order_.erase(frame.age_entry);
     if (find_indexed_frame(frame.frame_id) != nullptr)
-      frame_index_[frame.frame_id & (frame_index_.size() - 1)] = nullptr;
+      frame_index_[get_index_slot(frame.frame_id)] = frames_.end();
     entry = frames_.erase(entry);
   }
 }

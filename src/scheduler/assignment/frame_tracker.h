@@ -3,6 +3,7 @@
 #include <array>
 #include <memory_resource>
 #include <set>
+#include <span>
 
 #include "protocol/timing.h"
 #include "scheduler/assignment/readout_position.h"
@@ -14,7 +15,8 @@ namespace tfb {
 // since when, and which ids the readout has passed over. The senders' reports rebuild it.
 class FrameTracker {
  public:
-  using PieceBits = std::pmr::vector<std::uint64_t>;  // One bit for each SenderId.
+  using PieceBits = std::pmr::vector<std::uint64_t>;                 // One bit for each SenderId.
+  using AgeOrder = std::pmr::set<std::pair<std::int64_t, FrameId>>;  // By get_age_rank.
 
   struct Frame {
     bool has_piece_of(SenderId id) const {
@@ -35,6 +37,7 @@ class FrameTracker {
     SenderId last_publisher{};
     bool was_expired = false;  // When it was first reported.
     PieceBits piece_bits;
+    AgeOrder::const_iterator age_entry;
   };
 
   struct Readout {
@@ -106,16 +109,27 @@ class FrameTracker {
   }
 
  private:
+  struct SlicePiece {
+    FrameId frame_id = 0;
+    std::uint64_t size_bytes = 0;
+    TimePoint publish_time;
+    Frame* frame = nullptr;
+    std::uint64_t* word = nullptr;  // The sender's, in frame->piece_bits.
+  };
+
+  void add_pieces(SenderId sender_id, std::span<SlicePiece> pieces, TimePoint now,
+                  std::vector<FrameId>& complete_frames);
   void restore_position(TimePoint now);
   void record_readout(const SenderStatus& status, TimePoint now);
   bool has_wrong_frame_id(const Frame& frame) const;
   Frame* find_indexed_frame(FrameId frame_id) const {
-    Frame* frame = frame_index_[frame_id & (frame_index_.size() - 1)];
-    return frame != nullptr && frame->frame_id == frame_id ? frame : nullptr;
+    const auto entry = frame_index_[get_index_slot(frame_id)];
+    return entry != frames_.end() && entry->first == frame_id ? &entry->second : nullptr;
   }
-  void index_frame(Frame& frame) {
-    frame_index_[frame.frame_id & (frame_index_.size() - 1)] = &frame;
+  std::size_t get_index_slot(FrameId frame_id) const {
+    return frame_id & (frame_index_.size() - 1);
   }
+  void index_frame(FrameMap::iterator entry) { frame_index_[get_index_slot(entry->first)] = entry; }
   // Returns nullptr if the frame is not to be tracked.
   Frame* find_or_add_frame(FrameId frame_id, SenderId sender_id, Duration age, TimePoint now);
   Frame& add_frame(FrameId frame_id, TimePoint first_piece_time, SenderId first_sender,
@@ -130,8 +144,9 @@ class FrameTracker {
   std::pmr::unsynchronized_pool_resource frame_memory_;
   FrameMap frames_{&frame_memory_};
   // A direct-mapped cache of frames_, by the low bits of the id. Its size is a power of two.
-  std::vector<Frame*> frame_index_ = std::vector<Frame*>(1);
-  std::set<std::pair<std::int64_t, FrameId>> age_order_;  // Of frames_, by get_age_rank.
+  // An empty slot has frames_.end().
+  std::vector<FrameMap::iterator> frame_index_{frames_.end()};
+  AgeOrder age_order_{&frame_memory_};  // Of frames_.
   // Bounds what one sender's wrong ids can add. It covers the frames of two deadlines.
   FrameId max_started_count_;
   // Of frames_, by first_sender and was_expired: an old backlog displaces no new frame.

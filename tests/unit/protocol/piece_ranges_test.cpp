@@ -9,7 +9,7 @@ namespace {
 
 std::vector<PieceReport> read_pieces(const std::vector<PieceRange>& ranges) {
   std::vector<PieceReport> pieces;
-  for (const PieceReport piece : PieceRangeReader(ranges)) pieces.push_back(piece);
+  visit_pieces(ranges, [&](PieceReport piece) { pieces.push_back(piece); });
   return pieces;
 }
 

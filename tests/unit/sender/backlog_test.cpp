@@ -56,8 +56,7 @@ class BacklogTest : public testing::Test, SenderOutput {
     max_message_bytes_ = std::max(max_message_bytes_, message.size());
     const auto decoded = decode<NodeMessage>(message).value();
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
-      for (const PieceReport piece : PieceRangeReader(status->pieces))
-        ++report_counts_[piece.frame_id];
+      visit_pieces(status->pieces, [&](PieceReport piece) { ++report_counts_[piece.frame_id]; });
       status_ = *status;
     }
   }

@@ -23,8 +23,7 @@ struct RecordedOutput : SenderOutput {
     const auto decoded = decode<NodeMessage>(message).value();
     if (std::holds_alternative<SubscribeSender>(decoded)) subscriptions.push_back(replica);
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
-      for ([[maybe_unused]] const PieceReport piece : PieceRangeReader(status->pieces))
-        ++piece_report_count;
+      visit_pieces(status->pieces, [&](PieceReport /*piece*/) { ++piece_report_count; });
       stop_report = status->stop_report;
       latest_status = *status;
       if (!status->unavailable.spans.empty()) unavailable = status->unavailable;

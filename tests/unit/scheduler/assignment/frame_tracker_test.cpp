@@ -48,6 +48,25 @@ TEST(FrameTrackerTest, TracksTheBacklogOfADeadlineAtAHighRate) {
   EXPECT_EQ(tracker.record_pieces(status, now).size(), 40'000);
 }
 
+TEST(FrameTrackerTest, CountsARepeatedPieceOnceInALongStatus) {
+  const ClusterState state = make_running_cluster(2, {1});
+  FrameTracker tracker(state, state.partitions[0], Timing{});
+  const TimePoint now(1h);
+  tracker.begin_run(now);
+  SenderStatus status{.sender_id = SenderId{0}, .run_id = kRunId};
+  PieceRangeWriter writer(status.pieces);
+  std::vector<FrameId> frame_ids;
+  for (FrameId index = 0; index < 200; ++index) {
+    frame_ids.push_back(index ^ 3);  // As with a readout's jitter.
+    writer.append_piece({frame_ids.back(), frame_ids.back()});
+    if (index % 3 == 0) writer.append_piece({frame_ids.back(), 1000});
+  }
+  EXPECT_TRUE(tracker.record_pieces(status, now).empty());
+  status.sender_id = SenderId{1};
+  EXPECT_EQ(tracker.record_pieces(status, now), frame_ids);
+  for (const FrameId id : frame_ids) EXPECT_EQ(tracker.get_frame(id).payload_bytes, 2 * id);
+}
+
 TEST(FrameTrackerTest, NamesLateReadoutsIfTheFramesExpireOutOfOrder) {
   const ClusterState state = make_running_cluster(3, {1});
   FrameTracker tracker(state, state.partitions[0], Timing{});
