@@ -12,6 +12,9 @@ namespace tfb {
 // The frames of a group end together, so this is added to their latency. It is within the
 // allowance.
 inline constexpr Duration kMaxGroupWireTime = 250ms;
+// The same for retries. Saves refill their budget, so they at most double the number of groups.
+inline constexpr Duration kMaxRetryGroupWireTime =
+    scale_duration(kMaxGroupWireTime, kRetriesPerSave);
 // A receiver reports the releases of a group this often. The leader would see each as a message.
 inline constexpr Duration kReleaseReportDelay = 100ms;
 

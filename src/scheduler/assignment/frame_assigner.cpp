@@ -457,6 +457,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
     if (choice) parts_.prober.record_turn();
     if (choice && !choice->is_link_test && !parts_.turns.has_failed(choice->receiver_id))
       groups_.begin_group(*choice, key.run_id, available_time - overhead);
+    if (record != nullptr && !parts_.admission.has_queue()) groups_.shorten_group();
   }
   if (!choice && awaits_extent(key, frame_bytes, now)) return;
   if (!choice && is_wait_over && parts_.turns.get_extents().preempt_reservation(frame_bytes))

@@ -23,6 +23,10 @@ void GroupBuilder::begin_group(const TurnQueue::Choice& choice, RunId run_id, Du
   free_wire_time_ = std::min(kMaxGroupWireTime, spare_time / 2);
 }
 
+void GroupBuilder::shorten_group() {
+  free_wire_time_ = std::min(free_wire_time_, kMaxRetryGroupWireTime);
+}
+
 void GroupBuilder::record_frame(std::uint64_t frame_bytes) {
   if (!is_group_open()) return;
   --free_frame_count_;

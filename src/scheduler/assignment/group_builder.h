@@ -15,6 +15,10 @@ class GroupBuilder {
   // Call before the first frame is assigned. The receiver has credit, and that frame can be delayed
   // by `spare_time`.
   void begin_group(const TurnQueue::Choice& choice, RunId run_id, Duration spare_time);
+  // Call after begin_group if the first frame has already lost the wire time of a group. The
+  // frames of that group then go to several receivers in parallel. Behind a queue, that would only
+  // add packets.
+  void shorten_group();
   // Call after each assignment.
   void record_frame(std::uint64_t frame_bytes);
   // Call before any other command, which could invalidate the group's credit.

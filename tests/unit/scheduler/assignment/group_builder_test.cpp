@@ -98,6 +98,17 @@ TEST_F(GroupBuilderTest, LimitsTheWireTimeOfAGroup) {
   EXPECT_EQ(count_group_frames(0ms), 1);
 }
 
+TEST_F(GroupBuilderTest, AShortenedGroupHasAQuarterOfTheWireTime) {
+  run_farm(1400, 3.2, 250us);
+  report_credit(12, 50'000);  // 20 ms for a frame's payload, and more with its headers.
+  ASSERT_EQ(count_group_frames(), 6);
+  groups_->begin_group({kReceiver}, 1, 1s);
+  groups_->shorten_group();
+  std::size_t frame_count = 0;
+  for (; groups_->extend_group(1, 1000); ++frame_count) groups_->record_frame(1000);
+  EXPECT_EQ(frame_count, 62500us / farm_.get_wire_time(kReceiver, 1000));
+}
+
 TEST_F(GroupBuilderTest, EndsAGroupAtARunBoundaryAndAtAFrameThatExceedsTheSlot) {
   run_farm(1400, 3.2, 250us);
   for (const auto& [run_id, frame_bytes] : {std::pair<RunId, std::uint64_t>{2, 1}, {1, 17 << 20}}) {
