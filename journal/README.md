@@ -16,6 +16,8 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [frame-groups](frame-groups.md): Frame groups between the scheduler and the receivers.
 - [credit-in-bytes](credit-in-bytes.md): Extents for frames of varying size.
 - [leader-load](leader-load.md): What the leader does near its own capacity.
+- [load-limiter](load-limiter.md): Why the leader holds frames by its backlog, and not by its utilisation.
+- [status-merging](status-merging.md): The leader's cost per piece, and the latency on limited links.
 - [leader-threads](leader-threads.md): A thread for heartbeats in long steps, and one for the nodes' sockets.
 - [scheduler-priority](scheduler-priority.md): The replicas' CPU priority.
 - [small-farms](small-farms.md): Balance with few receivers and small shares.

@@ -231,6 +231,7 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   }
   const auto leader_index = consensus_.get_leader_index();
   committed_.get_view_filter().set_replicas(options_.consensus, leader_index);
+  if (!farm_.has_input_backlog()) link_.record_input_drain();
   link_.set_leader_stall_time(consensus_.get_leader_stall_time());
   link_.advance_time(leader_index == options_.consensus.replica_index ? std::nullopt : leader_index,
                      now);

@@ -35,6 +35,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   // The caller's thread has worked for `duration` since the previous call, instead of waiting for
   // input. Without these calls, admission does not depend on the leader's load.
   void add_busy_time(Duration duration) { farm_.add_busy_time(duration); }
+  // Call before advance_time: whether messages of nodes have been left for a later step.
+  void set_input_backlog(bool has_backlog) { farm_.set_input_backlog(has_backlog); }
   // The ledger has synced every record below `record_count`.
   void set_durable_record_count(std::uint64_t record_count) {
     durable_record_count_ = record_count;

@@ -16,6 +16,8 @@ class ModeratedLoop {
                [this](std::uint32_t) { poll_time_ = parent_.get_time(); }) {}
 
   EventLoop& get_loop() { return loop_; }
+  // True if the latest poll has left events for the next one.
+  bool has_backlog() const { return has_backlog_; }
   TimePoint get_next_deadline() const { return std::min(poll_time_, loop_.get_next_deadline()); }
 
   // Call it after each iteration of the parent. Before busy_time, polls may be three periods apart.
@@ -23,14 +25,14 @@ class ModeratedLoop {
     if (parent_.get_time() < get_next_deadline()) return;
     std::size_t event_count = loop_.run_once(parent_.get_time(), kSliceEventCount);
     const TimePoint now = loop_.get_time();
-    bool has_backlog = event_count == kSliceEventCount;
-    while (has_backlog && event_count < EventLoop::kMaxEventCount &&
+    has_backlog_ = event_count == kSliceEventCount;
+    while (has_backlog_ && event_count < EventLoop::kMaxEventCount &&
            std::chrono::steady_clock::now() - now < 2 * period_) {
       const std::size_t slice_count = loop_.run_once(now, kSliceEventCount);
       event_count += slice_count;
-      has_backlog = slice_count == kSliceEventCount;
+      has_backlog_ = slice_count == kSliceEventCount;
     }
-    poll_time_ = has_backlog ? now : std::clamp(busy_time, now + period_, now + 3 * period_);
+    poll_time_ = has_backlog_ ? now : std::clamp(busy_time, now + period_, now + 3 * period_);
     if (event_count == 0) poll_time_ = kNever;
     watch_.set_events(event_count == 0 ? std::uint32_t{EPOLLIN} : 0);
   }
@@ -43,6 +45,7 @@ class ModeratedLoop {
   Duration period_;
   EventLoop loop_;
   TimePoint poll_time_ = kNever;
+  bool has_backlog_ = false;
   Watch watch_;
 };
 

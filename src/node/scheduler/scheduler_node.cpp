@@ -174,6 +174,7 @@ class SchedulerNode final : ReplicaOutput {
     node_loop_.poll_if_due(replica_.get_sender_status_time());
     update_time();
     replica_.add_busy_time(busy_meter_.take_busy_time());
+    replica_.set_input_backlog(node_loop_.has_backlog());
     replica_.set_durable_record_count(ledger_.get_durable_record_count());
     replica_.advance_time(get_time(), std::chrono::duration_cast<std::chrono::microseconds>(
                                           std::chrono::system_clock::now().time_since_epoch()));

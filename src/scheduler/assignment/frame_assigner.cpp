@@ -235,6 +235,7 @@ void FrameAssigner::shed_held_frames(TimePoint now) {
     return;
   }
   held_shed_time_ = now;
+  parts_.limiter.record_drop();
   std::vector<DropFrames> drops;
   std::size_t frame_count = 0;
   for (const auto& [key, wait] : new_frames_) {

@@ -218,6 +218,7 @@ void FrameDispatcher::check_frames(bool awaits_claims, TimePoint now) {
 void FrameDispatcher::assign_frames(TimePoint now) {
   assigner_.assign_frames(now);
   step_time_ = assigner_.is_step_full() ? now : kNever;
+  if (assigner_.is_step_full()) limiter_.record_full_step(now);
   if (is_check_step_) assigner_.assign_blocked_frames(now);
 }
 

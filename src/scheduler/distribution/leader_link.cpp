@@ -4,14 +4,24 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "protocol/sender_lists.h"
 
 namespace tfb {
+
+namespace {
+
+// The notices of two replica timeouts. A forwarded copy of an unread report adds to the backlog.
+constexpr int kMaxDeferralCount = 2 * (kMissedPeriodCount + 1);
+
+}  // namespace
 
 void LeaderLink::forward_report(NodeReport report) {
   if (!leader_) {
     ++sequence_;
     return;
   }
+  if (auto* receiver_report = std::get_if<ReceiverReport>(&report))
+    pack_sender_lists(receiver_report->slots);
   reports_.push_back(std::move(report));
 }
 
@@ -26,10 +36,16 @@ std::vector<ReceiverId> LeaderLink::list_missing_reports(ReplicaIndex follower,
     const ReceiverReport& report = farm.get_receiver(notice.receiver_id).report;
     return report.incarnation != notice.incarnation || report.sequence < notice.sequence;
   };
-  std::vector<ReportNotice>& awaited = followers_[follower].awaited_reports;
+  Follower& known = followers_[follower];
+  std::vector<ReportNotice>& awaited = known.awaited_reports;
   std::vector<ReceiverId> receiver_ids;
-  for (const ReportNotice& notice : std::exchange(awaited, {})) {
-    if (is_missing(notice)) receiver_ids.push_back(notice.receiver_id);
+  if (known.deferral_count > 0) {
+    --known.deferral_count;
+  } else {
+    known.deferral_count = kMaxDeferralCount;
+    for (const ReportNotice& notice : std::exchange(awaited, {})) {
+      if (is_missing(notice)) receiver_ids.push_back(notice.receiver_id);
+    }
   }
   for (const ReportNotice& notice : notices) {
     if (!is_missing(notice)) continue;
@@ -41,6 +57,10 @@ std::vector<ReceiverId> LeaderLink::list_missing_reports(ReplicaIndex follower,
   std::ranges::sort(receiver_ids);
   receiver_ids.erase(std::unique(receiver_ids.begin(), receiver_ids.end()), receiver_ids.end());
   return receiver_ids;
+}
+
+void LeaderLink::record_input_drain() {
+  for (auto& entry : followers_) entry.second.deferral_count = 0;
 }
 
 void LeaderLink::receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position,

@@ -63,10 +63,13 @@ class LeaderLink {
   // A receiver usually has a link to the leader too. So its report is forwarded only if the leader
   // asks for it, after a notice that waits for at most replica_timeout / 4.
   void announce_report(const ReceiverReport& report);
-  // On the leader. The report of a receiver with a direct path has until the next call to arrive.
+  // On the leader. The report of a receiver with a direct path has until the first call after
+  // record_input_drain to arrive, or for a bounded number of calls.
   std::vector<ReceiverId> list_missing_reports(ReplicaIndex follower,
                                                const std::vector<ReportNotice>& notices,
                                                const FarmMonitor& farm);
+  // This replica has read every message that its nodes had sent.
+  void record_input_drain();
   void receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position, TimePoint now);
   // On the leader, for each message of a follower.
   ForwardReceipt create_receipt(ReplicaIndex follower, std::uint64_t sequence,
@@ -89,6 +92,7 @@ class LeaderLink {
     std::uint64_t sequence = 0;
     std::uint64_t gap_count = 0;
     std::vector<ReportNotice> awaited_reports;
+    int deferral_count = 0;  // Of further calls that those may stay unread for.
   };
 
   struct Request {

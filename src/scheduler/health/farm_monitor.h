@@ -96,6 +96,9 @@ class FarmMonitor {
   // The time in which this replica's thread has not waited for input.
   void add_busy_time(Duration duration) { busy_duration_ += duration; }
   Duration get_busy_duration() const { return busy_duration_; }
+  // See Replica::set_input_backlog.
+  void set_input_backlog(bool has_backlog) { has_input_backlog_ = has_backlog; }
+  bool has_input_backlog() const { return has_input_backlog_; }
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
   // How much of the time since `start_time` the recent stalls have taken together.
@@ -187,6 +190,7 @@ class FarmMonitor {
   std::map<std::uint64_t, LinkClass> link_classes_;  // By link_bytes_per_s. None is empty.
   std::uint64_t receiver_disconnect_count_ = 0;
   Duration busy_duration_{};
+  bool has_input_backlog_ = false;
   TimePoint stall_start_time_ = kLongAgo;
   TimePoint restart_time_ = kLongAgo;
   Duration service_duration_{};  // The total, until service_update_time_.

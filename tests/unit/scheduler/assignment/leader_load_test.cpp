@@ -25,16 +25,22 @@ class LeaderLoadTest : public LeaderTest {
         publish_frame(next_frame_id_++);
       const std::uint64_t assignment_count = count_all_assignments();
       advance_by(1ms);
-      queued_work_ += fixed_cost_ + kFrameCost * (count_all_assignments() - assignment_count);
+      const Duration cost = kFrameCost * (count_all_assignments() - assignment_count);
+      delayed_costs_.push_back(cost * 3 / 4);
+      queued_work_ += fixed_cost_ + cost / 4 + delayed_costs_.front();
+      delayed_costs_.pop_front();
       const Duration busy_time = std::min<Duration>(queued_work_, 1ms);
       farm_.add_busy_time(busy_time);
       queued_work_ -= busy_time;
+      farm_.set_input_backlog(queued_work_ > 0ns);
     }
     return (count_outcomes(Outcome::kSaved) - saved_count) / duration.count();
   }
 
   Duration fixed_cost_ = 300us;  // In each millisecond.
   Duration queued_work_{};
+  // Three quarters of a frame's cost come as many milliseconds later as this has elements.
+  std::deque<Duration> delayed_costs_;
 };
 
 class LeaderOverloadTest : public LeaderLoadTest, public testing::WithParamInterface<int> {};
@@ -64,6 +70,34 @@ TEST_F(LeaderLoadTest, ABurstThatTheDeadlineCanAbsorbCostsNoFrame) {
   offer_frames(1000, 2s);
   EXPECT_THAT(list_commands<DropFrames>(), testing::IsEmpty());
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 5000);
+}
+
+TEST_F(LeaderLoadTest, ABusyThreadThatKeepsUpSetsNoLimit) {
+  fixed_cost_ = 390us;  // With the frames, 99% of the thread.
+  offer_frames(kHeldRateHz, 2s);
+  EXPECT_EQ(offer_frames(kHeldRateHz, 2s), kHeldRateHz);
+  EXPECT_EQ(proposer_->get_estimates(now_).max_frame_rate_hz, 0);
+}
+
+TEST_F(LeaderLoadTest, StallsCostNoFrameIfTheCostsFollowALongAttempt) {
+  delayed_costs_.resize(250);
+  fixed_cost_ = 200us;
+  for (int count = 0; count < 10; ++count) {
+    offer_frames(kHeldRateHz, 1s);
+    queued_work_ += 160ms;  // In all, 96% of the thread.
+  }
+  EXPECT_THAT(list_commands<DropFrames>(), testing::IsEmpty());
+}
+
+TEST_F(LeaderLoadTest, TheLimitOfAPastOverloadRisesWhileTheThreadIsBusy) {
+  offer_frames(2 * kHeldRateHz, 2s);
+  fixed_cost_ = 700us;
+  offer_frames(kHeldRateHz, 1s);
+  fixed_cost_ = 360us;  // With the frames, 96% of the thread.
+  offer_frames(kHeldRateHz, 2s);
+  const std::size_t drop_count = list_commands<DropFrames>().size();
+  EXPECT_GE(offer_frames(kHeldRateHz, 2s), kHeldRateHz);
+  EXPECT_EQ(list_commands<DropFrames>().size(), drop_count);
 }
 
 TEST_F(LeaderLoadTest, RoundsAreLongOnlyWhileTheThreadIsBusy) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/sender_lists.h"
 #include "recorded_output.h"
 
 namespace tfb {
@@ -40,6 +41,7 @@ TEST_F(LeaderLinkTest, AsksOnlyForTheReportsThatTheDirectPathDoesNotDeliver) {
   const std::vector expected{kReceiver};
   FarmMonitor farm{Timing()};
   const auto announce_report = [&](std::uint64_t sequence) {
+    link_.record_input_drain();
     return link_.list_missing_reports(1, {{kReceiver, kIncarnation, sequence}}, farm);
   };
   EXPECT_EQ(announce_report(1), expected);  // The leader has never heard the receiver.
@@ -47,9 +49,31 @@ TEST_F(LeaderLinkTest, AsksOnlyForTheReportsThatTheDirectPathDoesNotDeliver) {
   EXPECT_TRUE(announce_report(2).empty());
   farm.record_report({kReceiver, kIncarnation, 2}, /*is_direct=*/true, kStartTime + 1ms);
   EXPECT_TRUE(announce_report(3).empty());
+  link_.record_input_drain();
   EXPECT_EQ(link_.list_missing_reports(1, {}, farm), expected);
   farm.record_report({kReceiver, kIncarnation, 3}, /*is_direct=*/false, kStartTime + 2ms);
   EXPECT_EQ(announce_report(4), expected);
+}
+
+TEST_F(LeaderLinkTest, AsksLateForAReportThatMayBeInItsOwnBacklog) {
+  FarmMonitor farm{Timing()};
+  farm.record_report({ReceiverId{3}, Incarnation{1}, 1}, /*is_direct=*/true, kStartTime);
+  EXPECT_TRUE(link_.list_missing_reports(1, {{ReceiverId{3}, Incarnation{1}, 2}}, farm).empty());
+  for (int count = 0; count < 8; ++count)
+    EXPECT_TRUE(link_.list_missing_reports(1, {}, farm).empty());
+  EXPECT_EQ(link_.list_missing_reports(1, {}, farm), std::vector{ReceiverId{3}});
+}
+
+TEST_F(LeaderLinkTest, ForwardsTheSendersOfAFrameGroupOnce) {
+  ReceiverReport report;
+  report.slots.assign(32, {.missing_senders = std::vector<SenderId>(128)});
+  link_.forward_report(report);
+  ASSERT_EQ(count_forwarded_reports(kStartTime + 1ms), 1);
+  const auto& forwarded = std::get<ForwardedReports>(output_.replica_messages.front());
+  std::vector<SlotReport> slots = std::get<ReceiverReport>(forwarded.reports.front()).slots;
+  EXPECT_TRUE(slots.back().missing_senders.empty());
+  ASSERT_TRUE(unpack_sender_lists(slots));
+  EXPECT_EQ(slots, report.slots);
 }
 
 TEST_F(LeaderLinkTest, TheReceiptCountsTheGapsOfEachFollower) {
