@@ -4,9 +4,9 @@ namespace tfb {
 
 FreeExtents::FreeExtents(std::uint64_t buffer_bytes, std::vector<Extent> used_extents) {
   used_extents.push_back({buffer_bytes, 0});
-  if (!std::ranges::is_sorted(used_extents, {}, &Extent::offset_bytes)) {
-    std::ranges::sort(used_extents, {}, &Extent::offset_bytes);
-  }
+  const auto unsorted = std::ranges::is_sorted_until(used_extents, {}, &Extent::offset_bytes);
+  std::ranges::sort(unsorted, used_extents.end(), {}, &Extent::offset_bytes);
+  std::ranges::inplace_merge(used_extents, unsorted, {}, &Extent::offset_bytes);
   std::uint64_t begin = 0;
   for (const Extent used : used_extents) {
     const std::uint64_t end =

@@ -25,9 +25,10 @@ FreeExtents list_free_extents(const ClusterState& state, const FarmMonitor& farm
   const ReceiverRecord& receiver = state.get_receiver(receiver_id);
   const ReceiverReport* report = farm.find_report(state, receiver_id);
   if (report == nullptr || receiver.profile.buffer_bytes == 0) return {};
-  std::vector<Extent> used_extents = report->unlisted_extents;
-  used_extents.reserve(used_extents.size() + receiver.extents.entries.size() + 2);
+  std::vector<Extent> used_extents;
+  used_extents.reserve(receiver.extents.entries.size() + report->unlisted_extents.size() + 2);
   for (const FrameExtent& entry : receiver.extents.entries) used_extents.push_back(entry.extent);
+  std::ranges::copy(report->unlisted_extents, std::back_inserter(used_extents));
   if (!reserved_extent.is_empty()) used_extents.push_back(reserved_extent);
   return {receiver.profile.buffer_bytes, std::move(used_extents)};
 }

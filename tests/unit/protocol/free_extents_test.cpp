@@ -14,6 +14,12 @@ TEST(FreeExtents, FrameGetsTheSmallestExtentThatFits) {
   EXPECT_EQ(extents.get_max_bytes(), 768);
 }
 
+TEST(FreeExtents, UnsortedExtentsMayLieBetweenSortedOnes) {
+  const FreeExtents extents(1024, {{0, 64}, {256, 64}, {768, 64}, {512, 256}, {64, 128}});
+  EXPECT_THAT(extents.get_extents(),
+              testing::ElementsAre(Extent{192, 64}, Extent{320, 192}, Extent{832, 192}));
+}
+
 TEST(FreeExtents, EmptyFrameNeedsAnExtent) {
   EXPECT_EQ(FreeExtents(128, {{0, 64}}).find_extent(0), (Extent{64, 64}));
   EXPECT_EQ(FreeExtents(128, {{0, 128}}).find_extent(0), std::nullopt);
