@@ -86,11 +86,11 @@ void ReplicaDirectory::merge_addresses(const ReplicaAddresses& addresses,
     const bool is_newer = known == addresses_.end() || moved.position > known->second.position;
     if (!is_newer || !is_valid(index, moved)) continue;
     log_info("replica_moved", {{"replica_index", index}, {"address", moved.address}});
-    const std::lock_guard lock(mutex_);
     if (const auto former = former_addresses.find(index); former != former_addresses.end()) {
       for (const std::string& address : former->second) add_former_address(index, address);
     }
     if (known != addresses_.end()) add_former_address(index, known->second.address);
+    const std::lock_guard lock(mutex_);
     addresses_[index] = moved;
     has_changed = true;
   }
@@ -117,7 +117,6 @@ void ReplicaDirectory::store_addresses() const {
 }
 
 void ReplicaDirectory::send_addresses(MessageConnection& connection) const {
-  const std::lock_guard lock(mutex_);
   if (addresses_.empty()) return;
   connection.queue_message({});
   connection.send_message(encode(AddressMessage{addresses_, former_addresses_}));

@@ -10,7 +10,7 @@
 
 namespace tfb {
 
-// Only get_endpoint and send_addresses are thread-safe.
+// Only get_endpoint is thread-safe.
 class ReplicaDirectory {
  public:
   using FormerAddresses = std::map<ReplicaIndex, std::vector<std::string>>;  // Of earlier moves.
@@ -40,7 +40,7 @@ class ReplicaDirectory {
 
   std::filesystem::path path_;
   std::vector<std::string> configured_addresses_;
-  mutable std::mutex mutex_;  // Held to write the addresses, and to read them from another thread.
+  mutable std::mutex mutex_;  // Held to write addresses_, and to read it from another thread.
   ReplicaAddresses addresses_;
   FormerAddresses former_addresses_;
   std::function<void()> on_change_;

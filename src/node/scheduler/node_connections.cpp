@@ -1,7 +1,6 @@
 #include "node/scheduler/node_connections.h"
 
 #include "base/log.h"
-#include "net/counters.h"
 
 namespace tfb {
 namespace {
@@ -31,12 +30,6 @@ void NodeConnections::queue_message(ConnectionId connection, ByteView message) {
   // A connection with queued bytes is either listed or waits for its socket.
   if (found->second.get_queued_bytes() == 0) unflushed_.push_back(connection);
   found->second.queue_message(message);
-}
-
-void NodeConnections::reject_connection(ConnectionId connection) {
-  ++get_network_counters().malformed_message_count;
-  const auto found = connections_.find(connection);
-  if (found != connections_.end()) found->second.close_connection("a message is malformed");
 }
 
 bool NodeConnections::is_congested(ConnectionId connection) const {

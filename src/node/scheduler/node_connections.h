@@ -23,8 +23,6 @@ class NodeConnections {
   void adopt_socket(FileDescriptor socket, const std::string& name);
   // Discards the message if the connection has ended. Nothing is written before flush_slice.
   void queue_message(ConnectionId connection, ByteView message);
-  // After a malformed message.
-  void reject_connection(ConnectionId connection);
   bool is_congested(ConnectionId connection) const;
   // Writes to a few connections, in the order of their first queued message.
   void flush_slice();

@@ -11,7 +11,7 @@
 #include "node/scheduler/block_cache.h"
 #include "node/scheduler/busy_meter.h"
 #include "node/scheduler/moderated_loop.h"
-#include "node/scheduler/node_io_thread.h"
+#include "node/scheduler/node_connections.h"
 #include "node/scheduler/outcome_service.h"
 #include "node/scheduler/process_tuning.h"
 #include "node/scheduler/release_service.h"
@@ -93,8 +93,7 @@ class SchedulerNode final : ReplicaOutput {
                      }),
         node_loop_(context.loop, choose_node_poll_period(context.config)),
         mesh_(context, make_mesh_callbacks()),
-        nodes_(context.loop, context.replica_directory, choose_node_poll_period(context.config),
-               make_node_callbacks()),
+        nodes_(node_loop_.get_loop(), context.replica_directory, make_node_callbacks()),
         replica_(make_replica_options(context, ledger, restart_store_.load_record()),
                  take_stored_state(), *this, std::chrono::steady_clock::now()),
         operator_service_(context.loop, replica_, ledger_),
@@ -168,12 +167,11 @@ class SchedulerNode final : ReplicaOutput {
   }
 
   void run_iteration(TimePoint deadline) {
-    if (nodes_.has_unread_input()) deadline = get_time();
+    if (nodes_.has_unflushed_messages()) deadline = get_time();
     context_.loop.run_once(
         std::min({deadline, replica_.get_next_deadline(), node_loop_.get_next_deadline()}));
     mesh_.flush_messages();
-    node_loop_.poll_if_due();
-    nodes_.dispatch_input();
+    node_loop_.poll_if_due(replica_.get_sender_status_time());
     update_time();
     replica_.add_busy_time(busy_meter_.take_busy_time());
     replica_.set_input_backlog(node_loop_.has_backlog());
@@ -181,7 +179,7 @@ class SchedulerNode final : ReplicaOutput {
     replica_.advance_time(get_time(), std::chrono::duration_cast<std::chrono::microseconds>(
                                           std::chrono::system_clock::now().time_since_epoch()));
     flush_replica_messages();
-    nodes_.flush_messages(replica_.get_sender_status_time());
+    nodes_.flush_slice();
     context_.replica_directory.merge_addresses(replica_.get_replica_addresses());
     log_state_change();
   }
@@ -309,7 +307,7 @@ class SchedulerNode final : ReplicaOutput {
   Watch store_watch_;
   ModeratedLoop node_loop_;
   ReplicaMesh mesh_;
-  NodeIoThread nodes_;
+  NodeConnections nodes_;
   JobPool jobs_{1};
   Replica replica_;
   OperatorService operator_service_;
