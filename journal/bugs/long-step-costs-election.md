@@ -2,7 +2,7 @@
 
 **Found by.** `./dev unreleased-frames`, from 100,000 frames.
 
-**Symptom.** A retirement or a stall of the workers changed the leader without a fault. With 1,000,000 frames, no leader remained.
+**Symptom.** A retirement or a stall of the workers changed the leader without a fault. In two of three runs, the elections then repeated, up to term 73, and no leader remained.
 
 **Cause.** Heartbeats were sent only between two inputs, and one input could take 0.5 to 3 s. The successor then read the same reports,
 and repeated that step.
