@@ -320,6 +320,7 @@ bool AttemptMonitor::are_statuses_overdue(TimePoint now) const {
 TimePoint AttemptMonitor::get_resume_time(const Attempt& attempt) const {
   if (attempt.missing_senders.empty()) return kLongAgo;
   if (attempt.report_due_time != kNever) {
+    if (senders_.get_silence_time() <= attempt.due_time) return kLongAgo;  // It explains no lag.
     const auto get_end_time = [&](SenderId id) { return senders_.get_silence(id).end_time; };
     return get_end_time(std::ranges::max(attempt.missing_senders, {}, get_end_time));
   }
