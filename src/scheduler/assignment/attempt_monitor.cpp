@@ -13,6 +13,9 @@ TimePoint get_queue_time(TimePoint check_time) {
   return std::chrono::floor<std::chrono::milliseconds>(check_time);
 }
 
+// The attempts of a group are visited in order, and have left the cache since their last report.
+AttemptId get_prefetched_id(AttemptId id) { return AttemptId{to_integer(id) + 3}; }
+
 }  // namespace
 
 AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController& admission,
@@ -112,6 +115,7 @@ std::vector<AttemptId> AttemptMonitor::take_due_attempts(TimePoint max_check_tim
   for (auto next = check_queue_.begin();
        next != check_queue_.end() && next->first <= max_check_time;) {
     std::erase_if(next->second, [&](AttemptId id) {
+      attempts_.prefetch_entry(get_prefetched_id(id));
       const auto entry = attempts_.find(id);
       if (entry == attempts_.end() || get_queue_time(entry->second.check_time) != next->first)
         return true;
@@ -147,6 +151,7 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   if (const auto revoked = lag_start_times_.extract(report.attempt);
       revoked && !report.forecast->is_stalled)
     record_lag(report_time - revoked.mapped(), report_time);
+  attempts_.prefetch_entry(get_prefetched_id(report.attempt));
   const auto entry = attempts_.find(report.attempt);
   if (entry == attempts_.end() || entry->second.start_position == 0) return;
   Attempt& attempt = entry->second;
@@ -218,6 +223,7 @@ void AttemptMonitor::record_sample(const Attempt& attempt, TimePoint now) {
 }
 
 Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
+  attempts_.prefetch_entry(get_prefetched_id(id));
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return {};
   Attempt& attempt = entry->second;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tfb {
 
 void ReportHandler::handle_sender_status(const SenderStatus& status, TimePoint now) {
@@ -68,6 +70,11 @@ void ReportHandler::handle_handover(const HandoverReport& report, TimePoint now)
 void ReportHandler::handle_receiver_report(const ReceiverReport& report, TimePoint now) {
   for (const auto& [key, frame_digest] : report.unlisted_digests) {
     propose_command_(RecordDigest{key, report.incarnation, frame_digest}, now);
+  }
+  for (const SlotReport& slot : report.slots) {
+    const bool is_building = slot.status == SlotStatus::kBuilding;
+    if (const FrameRecord* frame = is_building ? nullptr : state_.find_frame(slot.key))
+      prefetch_object(*frame);
   }
   for (const SlotReport& slot : report.slots) handle_slot_report(report, slot, now);
   backups_.handle_report(report, now);

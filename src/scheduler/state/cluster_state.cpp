@@ -1,6 +1,7 @@
 #include "scheduler/state/cluster_state.h"
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 #include "scheduler/state/range_commands.h"
 #include "scheduler/state/transition.h"
 
@@ -69,6 +70,9 @@ bool ClusterState::can_use_run_id(const RunInfo& next) const {
 bool apply_command(ClusterState& state, const Command& command, Effects& effects,
                    std::uint32_t format_version) {
   const LogPosition position = state.position;
+  expand_range(command, [&](const auto& next) {
+    if (const FrameRecord* frame = state.find_frame(next.key)) prefetch_object(*frame);
+  });
   if (expand_range(command,
                    [&](const auto& next) { apply_command(state, next, effects, format_version); }))
     return state.position != position;
