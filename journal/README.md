@@ -16,6 +16,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [frame-groups](frame-groups.md): Frame groups between the scheduler and the receivers.
 - [credit-in-bytes](credit-in-bytes.md): Extents for frames of varying size.
 - [leader-load](leader-load.md): What the leader does near its own capacity.
+- [leader-frame-cost](leader-frame-cost.md): The leader's CPU time per frame, and the costs that `tfb config check` assumes.
 - [load-limiter](load-limiter.md): Why the leader holds frames by its backlog, and not by its utilisation.
 - [status-merging](status-merging.md): The leader's cost per piece, and the latency on limited links.
 - [leader-threads](leader-threads.md): A thread for heartbeats in long steps, and one for the nodes' sockets.

@@ -156,8 +156,9 @@ One step reads input for 1.5 to 3 ms, assigns at most 512 frames and expires at 
 heartbeats go on. Frames and attempts are ordered by deadline. The scans that remain are sliced, or
 repeated less often the longer they are.
 
-## The costs that config check assumes
+## The costs that config check assumed in release 0.4.0
 
+[leader-frame-cost.md](leader-frame-cost.md#the-costs-that-config-check-assumes) has the present ones.
 The estimated capacity is the rate at which these costs take 90% of a core. They are rough figures from a shared AMD EPYC virtual machine.
 The cost of a frame also grows with the frames that its receiver holds.
 

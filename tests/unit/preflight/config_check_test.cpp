@@ -128,6 +128,23 @@ TEST(ConfigCheckTest, FrameGroupsRaiseTheSchedulersCapacity) {
   EXPECT_GT(grouped_hz, 2 * estimate_capacity_hz("slot_count = 64\nlink_mbit_s = 0.2"));
 }
 
+TEST(ConfigCheckTest, ProgressReportsAndHeldFramesLowerTheSchedulersCapacity) {
+  const auto estimate_capacity_hz = [](const NodeSettings& settings) {
+    ClusterConfig config = ClusterFile().load_config();
+    for (NodeGroup& group : config.groups) {
+      if (group.role != NodeRole::kReceiver) continue;
+      group.settings.slot_count = settings.slot_count;
+      group.settings.buffer_bytes = settings.buffer_bytes;
+      group.settings.link_mbit_s = settings.link_mbit_s;
+    }
+    return estimate_scheduler_capacity_hz(config, FarmLoad(config));
+  };
+  EXPECT_GT(estimate_capacity_hz({.slot_count = 2}),
+            1.5 * estimate_capacity_hz({.link_mbit_s = 0.2, .slot_count = 2}));
+  EXPECT_GT(estimate_capacity_hz({.slot_count = 4096}),
+            2 * estimate_capacity_hz({.buffer_bytes = 1 << 30, .slot_count = 4096}));
+}
+
 TEST(ConfigCheckTest, GroupsOnOneHostShareItsLink) {
   const auto check_link = [](const std::string& host) {
     const std::string second_group = fmt::format(
