@@ -45,6 +45,19 @@ inline void add_link_options(CLI::App& command, FarmOptions& farm) {
       ->check(CLI::Range(0.0, 1000.0));
 }
 
+inline void add_stall_options(CLI::App& command, HostStalls& stalls) {
+  const CLI::Range fraction_range(0.0, 0.9);
+  command.add_option("--sender-stalls", stalls.sender_fraction, "Each sender's share of time")
+      ->check(fraction_range);
+  command.add_option("--receiver-stalls", stalls.receiver_fraction, "Each receiver host's share")
+      ->check(fraction_range);
+  command
+      .add_option("--slow-host-stalls", stalls.slow_host_fraction, "Added for the first of those")
+      ->check(fraction_range);
+  command.add_option("--host-delays", stalls.delay_count, "Episodes of delay on a receiver host");
+  command.add_option("--stall-ms", stalls.median_ms, "The median")->check(CLI::Range(1.0, 1e4));
+}
+
 // Parsing sets `result` if the command line has the subcommand.
 inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) {
   static const std::map<std::string, FarmFault> faults{
@@ -74,6 +87,7 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
   command.option_defaults()->always_capture_default();
   add_shape_options(command, arguments->farm);
   add_link_options(command, arguments->farm);
+  add_stall_options(command, arguments->farm.stalls);
   command.add_option("--faults", arguments->fault_names, "In this order, from second 6")
       ->check(CLI::IsMember(faults));
   command.add_option("--fault-interval-s", arguments->farm.fault_interval_s)

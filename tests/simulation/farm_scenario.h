@@ -13,6 +13,17 @@ enum class FarmFault : std::uint8_t {
   kSenderDelay
 };
 
+// Hosts whose processes all pause at random times, as on overcommitted virtual machines.
+struct HostStalls {
+  // Each host's share of time in stalls. A receiver host has the receivers of one link.
+  double sender_fraction = 0;
+  double receiver_fraction = 0;
+  double slow_host_fraction = 0;  // Added for the first receiver host.
+  // Of episodes in which one receiver host's paths to the senders each have another delay.
+  std::uint32_t delay_count = 0;
+  double median_ms = 200;  // Durations are log-uniform from a third to three times this.
+};
+
 // The defaults are the real farm: 6 Tb/s.
 struct FarmOptions {
   std::uint32_t replica_count = 3;
@@ -37,9 +48,11 @@ struct FarmOptions {
   std::vector<FarmFault> faults;  // The first begins 6 s after the first frame.
   double fault_interval_s = 3;
   double sender_outage_s = 0.5;  // Of a pause or restart.
+  HostStalls stalls;
 };
 
 Scenario make_farm_scenario(const FarmOptions& options);
+void add_host_stalls(const HostStalls& stalls, std::uint64_t seed, Scenario& scenario);
 // `profile` is kRealSize, kRealFarm or kOverloaded.
 Scenario draw_farm_scenario(Profile profile, Random& random);
 std::string describe_links(const Scenario& scenario);

@@ -71,9 +71,10 @@ class SeedRunner {
         add_result(seed, run_operations_simulation(seed, options_.trace_level));
         continue;
       }
-      const Scenario scenario = options_.farm
-                                    ? make_farm_scenario(*options_.farm)
-                                    : draw_scenario(seed, options_.profile, options_.is_high_rate);
+      Scenario scenario = options_.farm
+                              ? make_farm_scenario(*options_.farm)
+                              : draw_scenario(seed, options_.profile, options_.is_high_rate);
+      if (options_.farm) add_host_stalls(options_.farm->stalls, seed, scenario);
       add_result(seed, run_simulation(scenario, seed, options_.trace_level));
     }
   }
