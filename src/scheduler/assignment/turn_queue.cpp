@@ -198,7 +198,8 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     }
     ++next;
     if (!extents_.fits_frame(receiver_id, frame_bytes)) continue;
-    if (is_crowded(receiver_id, preference, now) || is_deferred(receiver_id, turn, preference)) {
+    if (is_crowded(receiver_id, preference, now) ||
+        is_deferred(receiver_id, turn, preference, now)) {
       if (uplinks_.is_full(receiver_id, now)) passed_receivers_.push_back(receiver_id);
       if (!passed || count_open_attempts(receiver_id) < count_open_attempts(passed->receiver_id))
         passed = {receiver_id, turn, passed ? passed->virtual_time : turn};
@@ -239,7 +240,9 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     if (is_acceptable)
       return take_turn(choose_shortest_queue(choice, frame_bytes, preference, now), frame_bytes,
                        now);
-    if (preference.avoids_failures() && !reliable && host_wait == 0ns &&
+    const bool is_better = !reliable || (is_host_avoided(reliable->receiver_id, preference, now) &&
+                                         !is_host_avoided(receiver_id, preference, now));
+    if (preference.avoids_failures() && is_better && host_wait == 0ns &&
         is_turn_near({receiver_id, turn, earliest->turn}) &&
         !is_avoided(receiver_id, preference, now)) {
       reliable = choice;
@@ -248,8 +251,10 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     if (passed_count++ >= preference.lookahead_count && (reliable || !preference.avoids_failures()))
       break;
   }
-  if (reliable && is_avoided(earliest->receiver_id, preference, now))
+  if (reliable && (is_avoided(earliest->receiver_id, preference, now) ||
+                   is_host_avoided(earliest->receiver_id, preference, now))) {
     return take_turn(*reliable, frame_bytes, now);
+  }
   if (!earliest || (on_busy_host && host_links_.get_wait_time(earliest->receiver_id, now) > 0ns)) {
     earliest = on_busy_host;
   }
@@ -278,14 +283,18 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_urgent(std::uint64_t frame_by
 }
 
 // A turn waits only for as long as it stays due.
-bool TurnQueue::is_deferred(ReceiverId receiver_id, VirtualTime turn,
-                            const Preference& preference) const {
-  const VirtualTime half_stride = state_.get_receiver(receiver_id).get_stride() / 2;
+bool TurnQueue::is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference,
+                            TimePoint now) const {
+  const VirtualTime stride = state_.get_receiver(receiver_id).get_stride();
+  // A further attempt would only lengthen the host's queue. The last quarter is for the retries.
+  if (partition_.virtual_time < turn + stride - stride / 4 &&
+      host_links_.is_crowded(receiver_id, now))
+    return true;
   // The turn after a late one follows it closely, and its frame would queue on the link.
   const bool follows_late_turn =
       std::max(turn, partition_.virtual_time) < entries_.at(to_integer(receiver_id)).deferral_end &&
       state_.has_unsaved_frame(receiver_id);
-  return partition_.virtual_time < turn + half_stride &&
+  return partition_.virtual_time < turn + stride / 2 &&
          (follows_late_turn ||
           (!preference.avoids_failures() && window_.is_turn_early(receiver_id)));
 }
@@ -327,7 +336,7 @@ TurnQueue::Choice TurnQueue::choose_shortest_queue(const Choice& first, std::uin
         extents_.fits_frame(receiver_id, frame_bytes) &&
         host_links_.get_wait_time(receiver_id, now) == 0ns && is_trusted(receiver_id, now) &&
         !is_avoided(receiver_id, preference, now) && !is_crowded(receiver_id, preference, now) &&
-        !is_deferred(receiver_id, turn, preference)) {
+        !is_deferred(receiver_id, turn, preference, now)) {
       best = {receiver_id, turn, first.virtual_time};
       min_duration = duration;
     }
@@ -397,6 +406,13 @@ bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference,
          health.late_answer_time > entry.timely_save_time;
 }
 
+// This is weaker than is_avoided: a fault of a sender causes timeouts on every host.
+bool TurnQueue::is_host_avoided(ReceiverId receiver_id, const Preference& preference,
+                                TimePoint now) const {
+  return preference.is_retry() && (host_links_.has_recent_timeout(receiver_id, now) ||
+                                   host_links_.is_crowded(receiver_id, now));
+}
+
 // A receiver takes at most one turn early, or it would get every frame of a failed group.
 bool TurnQueue::is_turn_near(const Choice& choice) const {
   // The earliest turn may be a whole stride overdue.
@@ -406,6 +422,7 @@ bool TurnQueue::is_turn_near(const Choice& choice) const {
 
 bool TurnQueue::is_preferred(const Choice& choice, const Preference& preference, TimePoint now) {
   return is_turn_near(choice) && !is_avoided(choice.receiver_id, preference, now) &&
+         !is_host_avoided(choice.receiver_id, preference, now) &&
          monitor_.get_receiver(choice.receiver_id).report_time >= preference.report_time;
 }
 

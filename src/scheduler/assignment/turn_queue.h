@@ -120,8 +120,10 @@ class TurnQueue {
                                        TimePoint now);
   std::optional<Choice> choose_urgent(std::uint64_t frame_bytes, const Preference& preference,
                                       TimePoint now);
-  bool is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference) const;
+  bool is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference,
+                   TimePoint now) const;
   bool is_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now);
+  bool is_host_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now) const;
   bool is_turn_near(const Choice& choice) const;
   bool is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,
                         const Preference& preference, TimePoint now);

@@ -1,6 +1,9 @@
 #include "scheduler/assignment/host_links.h"
 
+#include <fmt/format.h>
+
 #include "cluster_fixture.h"
+#include "scheduler/assignment/turn_queue.h"
 
 namespace tfb {
 namespace {
@@ -66,6 +69,85 @@ TEST_F(HostLinksTest, FollowsAReceiverToAnotherHost) {
   EXPECT_NEAR(get_reserved_ms(1), 150, 1);
   set_address(0, "10.0.0.2");
   EXPECT_EQ(links_.get_host_count(), 1);
+}
+
+// 40 receivers with equal capacities, dealt out to 8 hosts. Host 0 completes no attempt.
+class SlowHostTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kHostCount = 8;
+  static constexpr std::uint32_t kReceiverCount = 40;
+
+  SlowHostTest() {
+    for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
+      ReceiverRecord& receiver = state_.receivers[index];
+      receiver.copy_address = fmt::format("10.0.0.{}:{}", index % kHostCount, index);
+      receiver.next_turn = index * receiver.get_stride() / kReceiverCount;
+      farm_.record_report({ReceiverId{index}, receiver.incarnation, 1, kSlotCount}, true, now_);
+      turns_.update_receiver(ReceiverId{index}, now_);
+    }
+  }
+
+  static bool is_on_slow_host(ReceiverId id) { return to_integer(id) % kHostCount == 0; }
+
+  ReceiverId assign_frame(const TurnQueue::Preference& preference = {}) {
+    const TurnQueue::Choice choice = turns_.choose_receiver(0, preference, now_).value();
+    const ReceiverId id = choice.receiver_id;
+    ReceiverRecord& receiver = state_.receivers[to_integer(id)];
+    receiver.next_turn = choice.turn + receiver.get_stride();
+    VirtualTime& virtual_time = state_.partitions[0].virtual_time;
+    virtual_time = std::max(virtual_time, choice.virtual_time);
+    const AttemptId attempt{++state_.position};
+    turns_.record_event(FrameAssigned{.attempt = attempt, .receiver_id = id}, now_);
+    if (!is_on_slow_host(id))
+      turns_.record_event(FrameSaved{.attempt = attempt, .receiver_id = id}, now_);
+    turns_.update_receiver(id, now_);
+    return id;
+  }
+
+  int count_slow_host_frames(int frame_count) {
+    int count = 0;
+    for (; frame_count > 0; --frame_count) count += is_on_slow_host(assign_frame());
+    return count;
+  }
+
+  void revoke_attempt(RevocationCause cause) {
+    turns_.record_event(AttemptRevoked{.attempt = AttemptId{state_.position}, .cause = cause},
+                        now_);
+  }
+
+  TimePoint now_{1h};
+  ClusterState state_ = make_running_cluster(1, std::vector<double>(kReceiverCount, 1));
+  FarmMonitor farm_{Timing{}};
+  TurnQueue turns_{state_, state_.partitions[0], farm_};
+};
+
+TEST_F(SlowHostTest, ItsTurnsWaitWhileItHasTooManyAttemptsAndAreNotForfeited) {
+  EXPECT_EQ(count_slow_host_frames(37), 2);  // One stride, which has five of its turns.
+  // Turns that are three quarters of a stride late wait no longer.
+  EXPECT_EQ(count_slow_host_frames(3 * kReceiverCount), 3 * kReceiverCount / kHostCount);
+}
+
+TEST_F(SlowHostTest, AnAttemptThatHasTimedOutStillCountsForAWhile) {
+  ASSERT_EQ(count_slow_host_frames(1), 1);
+  revoke_attempt(RevocationCause::kMissingSenders);
+  EXPECT_EQ(count_slow_host_frames(14), 0);
+  now_ += 500ms;
+  EXPECT_EQ(count_slow_host_frames(1), 1);
+}
+
+TEST_F(SlowHostTest, ARetryAvoidsTheOtherReceiversOfAHostWithATimeout) {
+  ASSERT_EQ(count_slow_host_frames(kHostCount), 1);
+  revoke_attempt(RevocationCause::kReceiverSilent);
+  const TurnQueue::Preference retry{.report_time = now_, .lookahead_count = 4};
+  now_ += 500ms;
+  EXPECT_FALSE(is_on_slow_host(assign_frame(retry)));
+  EXPECT_TRUE(is_on_slow_host(assign_frame()));
+}
+
+TEST_F(SlowHostTest, TheExitOfOneReceiverSaysNothingAboutItsHost) {
+  ASSERT_EQ(count_slow_host_frames(kHostCount), 1);
+  revoke_attempt(RevocationCause::kReceiverDisconnected);
+  EXPECT_TRUE(is_on_slow_host(assign_frame({.report_time = now_, .lookahead_count = 4})));
 }
 
 }  // namespace
