@@ -181,10 +181,8 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   const bool has_retry_time = end_time <= context_.get_drop_time(attempt.key) - allowance;
   if (has_retry_time) progress_time_ = std::max(progress_time_, report_time);
   // A link that is much slower than it was, and than the farm, must not use up the frame's slack.
-  const Duration expected_duration =
-      std::max(attempt.sample.wire_time, convert_seconds(admission_.get_estimate().duration_s));
   const bool is_on_schedule =
-      has_retry_time && end_time <= attempt.start_time + expected_duration + allowance;
+      has_retry_time && end_time <= get_expected_end_time(attempt) + allowance;
   attempt.due_time =
       is_on_schedule ? attempt.report_due_time : std::min(attempt.due_time, report_time);
   // A check that comes too early moves the attempt back, so most reports do not move it.
@@ -193,6 +191,11 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
                  is_unannounced ? kLongAgo : std::min(attempt.check_time, attempt.due_time));
   if (is_on_schedule && has_working_paths(attempt))
     advanced_due_time_ = std::max(advanced_due_time_, met_due_time);
+}
+
+TimePoint AttemptMonitor::get_expected_end_time(const Attempt& attempt) const {
+  return attempt.start_time +
+         std::max(attempt.sample.wire_time, convert_seconds(admission_.get_estimate().duration_s));
 }
 
 // True if it still advanced when a cut path would have stalled it.
@@ -401,11 +404,16 @@ Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) cons
   Duration own_timeout = get_own_timeout(attempt);
   if (is_failure_confirmed(attempt, now))
     own_timeout -= context_.timing.get_lag_timeout() - context_.timing.progress_period;
-  const Duration timeout =
-      attempt.is_syncing()
-          ? max_timeout
-          : std::min(max_timeout,
-                     std::max(own_timeout, scale_duration(get_recent_lag(now), kLagMargin)));
+  // Each late report has moved the due time, and must not renew that share. An attempt that
+  // advances has its forecast instead.
+  const bool is_advancing = !attempt.is_stalled() && attempt.report_due_time > now;
+  const Duration spent_lag =
+      is_advancing ? 0ns : std::max(attempt.due_time - get_expected_end_time(attempt), 0ns);
+  const Duration learned_timeout =
+      std::min(scale_duration(get_recent_lag(now), kLagMargin), max_timeout - spent_lag);
+  const Duration timeout = attempt.is_syncing()
+                               ? max_timeout
+                               : std::min(max_timeout, std::max(own_timeout, learned_timeout));
   // Queues, also those for a CPU, delay the reports. They may use the slack that a retry does not
   // need.
   const Duration queue_delay =

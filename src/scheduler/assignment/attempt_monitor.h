@@ -146,6 +146,7 @@ class AttemptMonitor {
   bool is_retry_in_vain(const Attempt& attempt, TimePoint now) const;
   bool is_silent(const Attempt& attempt, TimePoint now) const;
   Failure describe_failure(const Attempt& attempt, TimePoint now) const;
+  TimePoint get_expected_end_time(const Attempt& attempt) const;
   bool has_working_paths(const Attempt& attempt) const;
   void form_group(FrameMap<Attempt, AttemptId>::MutableIterator first);
   void update_wire_time(Attempt& attempt) const;

@@ -110,6 +110,19 @@ TEST_F(AttemptMonitorTest, TheLagOfASavedAttemptLengthensAllTimeoutsForAWhile) {
   EXPECT_EQ(measure_timeout(kSlowReceiver), 80ms);
 }
 
+// Behind a queue, the first report comes just before the timeout, and the pieces even later.
+TEST_F(AttemptMonitorTest, ALateReportDoesNotRenewTheLongestTimeout) {
+  const auto advance_by = [&](Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) ASSERT_EQ(advance_time(), 0);
+  };
+  save_late_frame(kOtherReceiver, 400ms);
+  advance_by(100ms);
+  const AttemptId attempt = begin_attempt(kSlowReceiver);
+  advance_by(300ms);
+  report_forecast(attempt, {false, 20ms, 20ms});
+  EXPECT_LT(wait_for_revocation(), 150ms);
+}
+
 TEST_F(AttemptMonitorTest, AnAttemptThatNoRetryCanReplaceStaysOutsideTheWindow) {
   can_retry_ = false;
   EXPECT_EQ(measure_timeout(kSlowReceiver), 1s);
