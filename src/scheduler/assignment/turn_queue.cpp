@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/transport_tuning.h"
+
 namespace tfb {
 
 namespace {
@@ -42,6 +44,11 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   if (receiver.frames.size() >= receiver.profile.slot_count) {
     entry.full_turn = receiver.next_turn;
     entry.deficit = 0;
+  }
+  // TCP's backoff has grown with the silence, and new pieces would wait behind the lost ones.
+  if (entry.silence_time && monitor_.get_receiver(receiver_id).report_time > *entry.silence_time) {
+    entry.retransmission_time = now + std::min(now - *entry.silence_time, kSynTimeout);
+    entry.silence_time.reset();
   }
   const ReceiverReport& report = monitor_.get_receiver(receiver_id).report;
   if (report.credit_limit + receiver.frames.size() >=
@@ -85,6 +92,10 @@ void TurnQueue::set_suspect(Entry& entry, bool is_suspect) {
 void TurnQueue::record_event(const LedgerEvent& event, TimePoint now) {
   host_links_.record_event(event, now);
   uplinks_.record_event(event, now);
+  if (const auto* revocation = std::get_if<AttemptRevoked>(&event);
+      revocation != nullptr && revocation->cause == RevocationCause::kReceiverSilent) {
+    get_entry(revocation->receiver_id).silence_time = now;
+  }
   if (std::holds_alternative<ReceiverRegistered>(event) &&
       (is_farm_returning(now) || 2 * absent_count_ > state_.receiver_ids.size())) {
     return_time_ = now;
@@ -286,14 +297,15 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_urgent(std::uint64_t frame_by
 bool TurnQueue::is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference,
                             TimePoint now) const {
   const VirtualTime stride = state_.get_receiver(receiver_id).get_stride();
-  // A further attempt would only lengthen the host's queue. The last quarter is for the retries.
+  const Entry& entry = entries_.at(to_integer(receiver_id));
+  // An attempt would only wait in a queue. The last quarter of the stride is for its failures.
   if (partition_.virtual_time < turn + stride - stride / 4 &&
-      host_links_.is_crowded(receiver_id, now))
+      (now < entry.retransmission_time || host_links_.is_crowded(receiver_id, now))) {
     return true;
+  }
   // The turn after a late one follows it closely, and its frame would queue on the link.
-  const bool follows_late_turn =
-      std::max(turn, partition_.virtual_time) < entries_.at(to_integer(receiver_id)).deferral_end &&
-      state_.has_unsaved_frame(receiver_id);
+  const bool follows_late_turn = std::max(turn, partition_.virtual_time) < entry.deferral_end &&
+                                 state_.has_unsaved_frame(receiver_id);
   return partition_.virtual_time < turn + stride / 2 &&
          (follows_late_turn ||
           (!preference.avoids_failures() && window_.is_turn_early(receiver_id)));

@@ -99,7 +99,10 @@ class TurnQueue {
     Duration backoff{};
     TimePoint failure_time = kLongAgo;
     TimePoint first_failure_time = kLongAgo;
-    VirtualTime deficit = 0;       // Of forfeited turns that are still to be made up.
+    // When an attempt was revoked for its silence, unless it has reported since.
+    std::optional<TimePoint> silence_time;
+    TimePoint retransmission_time = kLongAgo;  // By then, the senders have repeated its bytes.
+    VirtualTime deficit = 0;                   // Of forfeited turns that are still to be made up.
     VirtualTime deferral_end = 0;  // After a late turn, the next one may wait until then.
     bool is_suspect = false;
     VirtualTime forfeited_turn = 0;        // The latest that passed while its uplink was full.

@@ -111,6 +111,24 @@ TEST_F(RetryTest, AReceiverGetsNoSecondAttemptOverAPathThatItHasReportedAsLost) 
   }
 }
 
+TEST_F(RetryTest, AReceiverThatWasCutOffDuringAnAttemptWaitsForTheRetransmissions) {
+  for (const auto& [silence, expected_wait] :
+       {std::pair(300ms, 300ms), std::pair(9000ms, 1000ms)}) {
+    ClusterState state = make_running_cluster(1, {1, 1});
+    FarmMonitor farm(timing_);
+    TurnQueue turns(state, state.partitions[0], farm);
+    turns.record_event(AttemptRevoked{.cause = RevocationCause::kReceiverSilent}, now_);
+    now_ += silence;
+    for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
+      farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now_);
+      turns.update_receiver(id, now_);
+    }
+    now_ += expected_wait;
+    EXPECT_EQ(turns.choose_receiver(0, {}, now_ - 1ms).value().receiver_id, ReceiverId{1});
+    EXPECT_EQ(turns.choose_receiver(0, {}, now_).value().receiver_id, ReceiverId{0});
+  }
+}
+
 // In a stalled farm, attempts expire before any timeout revokes them.
 TEST_F(RetryTest, AfterAStallTheLastReceiversThatFailedDoNotGetEveryAttempt) {
   constexpr std::uint32_t kReceiverCount = 12;
