@@ -41,6 +41,8 @@ class AttemptMonitor {
 
   // The attempts in the window: those whose frame is complete, and that do not lag.
   std::size_t get_open_count() const { return open_count_; }
+  // Those outside the window too.
+  std::size_t get_total_count() const { return attempts_.size(); }
   // The least time to its frame's drop that an attempt in the window had at its start.
   Duration get_least_available_time() const;
   // For how long in this term building was impossible, for lack of a leader, a sender, or any

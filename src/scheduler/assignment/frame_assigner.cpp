@@ -74,25 +74,42 @@ void FrameAssigner::apply_run_change() {
   }
 }
 
-// The senders that are up send their pieces during an outage of the others. Otherwise a second
-// outage that follows the first would drop the frame. See journal/consecutive-outages.md.
-bool FrameAssigner::is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
-                                         TimePoint now) const {
+// The senders that run send their pieces during an outage or a stall of the others. Otherwise a
+// second outage that follows the first would drop the frame, and two stalls would add up. See
+// journal/consecutive-outages.md and journal/slowest-frame.md.
+bool FrameAssigner::is_blocked(FrameId frame_id, const FrameTracker::Frame& frame,
+                               TimePoint now) const {
   const std::vector<SenderId>& senders = state_.get_senders(partition_, frame_id);
   // An id that at most half of the senders have may be a stray one.
-  return frame.piece_count < senders.size() && 2 * frame.piece_count > senders.size() &&
-         now - frame.first_piece_time >=
-             context_.farm.get_sender_timeout() + context_.timing.get_lag_timeout() &&
-         std::ranges::all_of(senders, [&](SenderId sender_id) {
-           return frame.has_piece_of(sender_id) || (!context_.farm.is_sender_up(sender_id, now) &&
-                                                    partition_.run.contains_sender(sender_id));
+  if (frame.piece_count >= senders.size() || 2 * frame.piece_count <= senders.size()) return false;
+  const SenderMonitor& monitor = parts_.attempts.get_senders();
+  const bool is_stall = can_bridge_stall(now);
+  // An overloaded sender can seem to be down.
+  const bool is_outage = monitor.get_outage_time() == now &&
+                         now - frame.first_piece_time >=
+                             context_.farm.get_sender_timeout() + context_.timing.get_lag_timeout();
+  return (is_stall || is_outage) && std::ranges::all_of(senders, [&](SenderId id) {
+           if (frame.has_piece_of(id)) return true;
+           const bool is_absent = (is_stall && monitor.get_silence(id).end_time == now) ||
+                                  (is_outage && !context_.farm.is_sender_up(id, now));
+           return is_absent && partition_.run.contains_sender(id);
          });
+}
+
+// A sender that is only silent may be overloaded, so these attempts must fit in the window. They form
+// no groups. After an election, and while many senders are silent, the statuses are merely late.
+bool FrameAssigner::can_bridge_stall(TimePoint now) const {
+  const SenderMonitor& monitor = parts_.attempts.get_senders();
+  return monitor.get_silence_time() == now && monitor.get_shared_silence_time() < now &&
+         now - context_.farm.get_restart_time() > context_.timing.get_status_timeout() &&
+         parts_.load.get_frame_rate_hz() < kMinGroupingRateHz &&
+         parts_.admission.has_room(parts_.attempts.get_total_count());
 }
 
 // Such a frame is never refused: its missing pieces decide its outcome.
 void FrameAssigner::assign_blocked_frames(TimePoint now) {
-  // An overloaded sender can seem to be down.
-  if (parts_.attempts.get_senders().get_outage_time() < now || parts_.admission.has_queue() ||
+  if ((parts_.attempts.get_senders().get_outage_time() < now && !can_bridge_stall(now)) ||
+      parts_.admission.has_queue() ||
       !parts_.admission.has_room(parts_.attempts.get_open_count()) || !blocked_pacer_.is_due(now))
     return;
   blocked_pacer_.record_scan(context_.tracker.get_frames().size(), now);
@@ -101,7 +118,7 @@ void FrameAssigner::assign_blocked_frames(TimePoint now) {
     const FrameKey key = state_.get_frame_key(partition_, frame_id);
     const FrameRecord* record = state_.find_frame(key);
     if ((record != nullptr && record->receiver_id) || now >= context_.get_drop_time(key) ||
-        !is_blocked_by_outage(frame_id, frame, now)) {
+        !is_blocked(frame_id, frame, now)) {
       continue;
     }
     if (!parts_.limiter.check_admission(now)) return;

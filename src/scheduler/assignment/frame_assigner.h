@@ -41,7 +41,7 @@ class FrameAssigner {
   void assign_frames(TimePoint now);
   // True if assign_frames has stopped at the limit of one step, and must be called again at once.
   bool is_step_full() const;
-  // Assigns the frames that lack only the pieces of senders that are down.
+  // Assigns the frames that lack only the pieces of senders that are down or silent.
   void assign_blocked_frames(TimePoint now);
   // True if the backlog has recently failed to shrink.
   bool is_shedding(TimePoint now) const {
@@ -79,8 +79,8 @@ class FrameAssigner {
   std::uint64_t estimate_frame_bytes(FrameKey key, const FrameTracker::Frame& frame,
                                      ReceiverId receiver_id) const;
   bool has_unheard_receiver(TimePoint now) const;
-  bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
-                            TimePoint now) const;
+  bool is_blocked(FrameId frame_id, const FrameTracker::Frame& frame, TimePoint now) const;
+  bool can_bridge_stall(TimePoint now) const;
   Duration get_overhead(std::uint64_t frame_bytes) const;
   bool must_shed(FrameKey key, const Wait& wait, TimePoint end_time, TimePoint now) const;
   FrameId find_last_shed_frame(FrameKey key, TimePoint end_time, TimePoint now) const;

@@ -264,6 +264,12 @@ void FrameDispatcher::revoke_failed_attempts(TimePoint now) {
   }
 }
 
+bool FrameDispatcher::has_just_stalled(SenderId sender_id, TimePoint now) const {
+  const SenderMonitor::Silence silence = attempts_.get_senders().get_silence(sender_id);
+  return now - silence.end_time < timing_.get_lag_timeout() &&
+         silence.duration <= admission_.get_allowance();
+}
+
 TimePoint FrameDispatcher::get_next_deadline() const {
   return std::min({check_time_, probe_time_, step_time_});
 }

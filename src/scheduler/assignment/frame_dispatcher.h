@@ -41,6 +41,8 @@ class FrameDispatcher {
   HostLinks& get_host_links() { return turns_.get_host_links(); }
   ExtentPlanner& get_extents() { return turns_.get_extents(); }
   bool is_trusted(ReceiverId id, TimePoint now) { return turns_.is_trusted(id, now); }
+  // True if the sender has just ended a silence of at most the allowance.
+  bool has_just_stalled(SenderId sender_id, TimePoint now) const;
   double get_frame_rate_hz() const { return load_.get_frame_rate_hz(); }
   LeaderEstimates get_estimates(TimePoint now) const;
   bool is_congested() const { return admission_.has_queue(); }

@@ -49,6 +49,8 @@ void ReportHandler::handle_unserved_attempt(SenderId sender_id, const AttemptKey
                   .get_tracker()
                   .get_frame(key.frame_id)
                   .has_piece_of(sender_id)) {
+    // Its readout may have stalled with it.
+    if (get_dispatcher(key.run_id).has_just_stalled(sender_id, now)) return;
     // The piece may still be published. Until then, the slot is free for complete frames.
     propose_command_(
         RevokeAttempt{key, frame->attempt, RevocationCause::kAssignedEarly, {sender_id}}, now);

@@ -1,0 +1,65 @@
+// One of eight senders stalls for less than the time after which it counts as down.
+#include "leader_fixture.h"
+
+namespace tfb {
+namespace {
+
+class SenderStallTest : public LeaderTest {
+ protected:
+  static constexpr std::size_t kStalledIndex = 7;
+
+  SenderStallTest() {
+    constexpr std::uint32_t kReceiverCount = 100;
+    up_sender_count_ = kStalledIndex + 1;
+    proposer_.emplace(
+        make_running_cluster(up_sender_count_, std::vector<double>(kReceiverCount, 2)),
+        BeginTerm{1}, farm_, timing_, now_, now_);
+    advance_by(300ms);
+    for (int count = 0; count < 50; ++count) publish_and_wait();
+    first_blocked_id_ = next_frame_id_;
+    up_sender_count_ = kStalledIndex;
+  }
+
+  void publish_and_wait() {
+    publish_frame(next_frame_id_++, up_sender_count_);
+    advance_by(10ms);
+  }
+
+  std::size_t count_early_assignments() const {
+    return std::ranges::count(list_commands<AssignFrame>(), kUnknownBytes,
+                              &AssignFrame::payload_bytes);
+  }
+
+  FrameId first_blocked_id_ = 0;
+};
+
+TEST_F(SenderStallTest, TheOthersSendTheirPiecesOnceItsStatusIsOverdue) {
+  for (int count = 0; count < 5; ++count) publish_and_wait();
+  EXPECT_EQ(count_early_assignments(), 0);
+  for (int count = 0; count < 5; ++count) publish_and_wait();
+  EXPECT_EQ(count_early_assignments(), 10);
+}
+
+TEST_F(SenderStallTest, AFrameThatLacksARunningSendersPieceWaits) {
+  advance_by(100ms);
+  publish_frame(next_frame_id_, kStalledIndex - 1);
+  advance_by(50ms);
+  EXPECT_EQ(count_early_assignments(), 0);
+}
+
+TEST_F(SenderStallTest, AnAttemptStaysWhileTheReadoutCatchesUp) {
+  for (int count = 0; count < 10; ++count) publish_and_wait();
+  const FrameKey key{kRunId, first_blocked_id_};
+  edit_status_ = [&,
+                  attempt = proposer_->get_state().frames.at(key).attempt](SenderStatus& status) {
+    if (to_integer(status.sender_id) == kStalledIndex) status.unserved_attempts = {{key, attempt}};
+  };
+  ++up_sender_count_;
+  advance_by(timing_.get_lag_timeout() / 2);
+  EXPECT_TRUE(list_commands<RevokeAttempt>().empty());
+  advance_by(timing_.get_lag_timeout());
+  EXPECT_EQ(list_commands<RevokeAttempt>().size(), 1);
+}
+
+}  // namespace
+}  // namespace tfb
