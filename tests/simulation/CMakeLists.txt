@@ -117,6 +117,11 @@ if(NOT TFB_SANITIZERS)
            COMMAND tfb-simulate farm --senders 4 --receivers 80 --rate-hz 25 --piece-bytes 540e6
                    --sender-load 0.55 --receivers-per-link 4 --separate-hosts --faults leader-kill
                    sender-pause --duration-s 12)
+  # A host's deferred turns survive a limit on its uplink.
+  add_test(NAME simulation_delayed_hosts
+           COMMAND tfb-simulate --seed 17 farm --senders 2 --receivers 300 --rate-hz 60.3
+                   --piece-bytes 10000 --declared-ratio 0 --receivers-per-link 60 --duration-s 100
+                   --stall-ms 120 --host-delays 5)
   add_test(NAME simulation_long_path
            COMMAND tfb-simulate farm --senders 8 --receivers 300 --piece-bytes 4096 --faults
                    sender-delay --duration-s 15)

@@ -211,7 +211,11 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     if (!extents_.fits_frame(receiver_id, frame_bytes)) continue;
     if (is_crowded(receiver_id, preference, now) ||
         is_deferred(receiver_id, turn, preference, now)) {
-      if (uplinks_.is_full(receiver_id, now)) passed_receivers_.push_back(receiver_id);
+      // The turns that a crowded host has collected would all be forfeited at once.
+      Entry& entry = get_entry(receiver_id);
+      if (host_links_.is_crowded(receiver_id, now)) entry.crowded_turn = turn;
+      if (uplinks_.is_full(receiver_id, now) && entry.crowded_turn != turn)
+        passed_receivers_.push_back(receiver_id);
       if (!passed || count_open_attempts(receiver_id) < count_open_attempts(passed->receiver_id))
         passed = {receiver_id, turn, passed ? passed->virtual_time : turn};
       continue;

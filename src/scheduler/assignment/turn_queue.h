@@ -105,8 +105,9 @@ class TurnQueue {
     VirtualTime deficit = 0;                   // Of forfeited turns that are still to be made up.
     VirtualTime deferral_end = 0;  // After a late turn, the next one may wait until then.
     bool is_suspect = false;
-    VirtualTime forfeited_turn = 0;        // The latest that passed while its uplink was full.
-    std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
+    VirtualTime forfeited_turn = 0;           // The latest that passed while its uplink was full.
+    std::optional<VirtualTime> full_turn;     // Its next turn when it last had no free slot.
+    std::optional<VirtualTime> crowded_turn;  // The latest that waited while its host was crowded.
     TimePoint timely_save_time = kLongAgo;
     bool has_lagged = false;         // In its latest saved attempt.
     TimePoint skip_time = kNever;    // When it was first predicted too slow since its last attempt.
