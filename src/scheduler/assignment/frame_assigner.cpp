@@ -96,8 +96,8 @@ bool FrameAssigner::is_blocked(FrameId frame_id, const FrameTracker::Frame& fram
          });
 }
 
-// A sender that is only silent may be overloaded, so these attempts must fit in the window. They form
-// no groups. After an election, and while many senders are silent, the statuses are merely late.
+// A sender that is only silent may be overloaded, so these attempts must fit in the window. They
+// form no groups. After an election, and while many senders are silent, the statuses are just late.
 bool FrameAssigner::can_bridge_stall(TimePoint now) const {
   const SenderMonitor& monitor = parts_.attempts.get_senders();
   return monitor.get_silence_time() == now && monitor.get_shared_silence_time() < now &&

@@ -211,11 +211,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     if (!extents_.fits_frame(receiver_id, frame_bytes)) continue;
     if (is_crowded(receiver_id, preference, now) ||
         is_deferred(receiver_id, turn, preference, now)) {
-      // The turns that a crowded host has collected would all be forfeited at once.
-      Entry& entry = get_entry(receiver_id);
-      if (host_links_.is_crowded(receiver_id, now)) entry.crowded_turn = turn;
-      if (uplinks_.is_full(receiver_id, now) && entry.crowded_turn != turn)
-        passed_receivers_.push_back(receiver_id);
+      pass_turn(receiver_id, turn, now);
       if (!passed || count_open_attempts(receiver_id) < count_open_attempts(passed->receiver_id))
         passed = {receiver_id, turn, passed ? passed->virtual_time : turn};
       continue;
@@ -255,11 +251,8 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     if (is_acceptable)
       return take_turn(choose_shortest_queue(choice, frame_bytes, preference, now), frame_bytes,
                        now);
-    const bool is_better = !reliable || (is_host_avoided(reliable->receiver_id, preference, now) &&
-                                         !is_host_avoided(receiver_id, preference, now));
-    if (preference.avoids_failures() && is_better && host_wait == 0ns &&
-        is_turn_near({receiver_id, turn, earliest->turn}) &&
-        !is_avoided(receiver_id, preference, now)) {
+    if (host_wait == 0ns && is_turn_near({receiver_id, turn, earliest->turn}) &&
+        is_more_reliable(receiver_id, reliable, preference, now)) {
       reliable = choice;
     }
     // Revoked turns collect at the head of the queue, where they can fill the whole lookahead.
@@ -267,17 +260,30 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
       break;
   }
   if (reliable && (is_avoided(earliest->receiver_id, preference, now) ||
-                   is_host_avoided(earliest->receiver_id, preference, now))) {
+                   is_host_avoided(earliest->receiver_id, preference, now)))
     return take_turn(*reliable, frame_bytes, now);
-  }
-  if (!earliest || (on_busy_host && host_links_.get_wait_time(earliest->receiver_id, now) > 0ns)) {
+  if (!earliest || (on_busy_host && host_links_.get_wait_time(earliest->receiver_id, now) > 0ns))
     earliest = on_busy_host;
-  }
   if (earliest) earliest = choose_oldest_failure(*earliest, frame_bytes, preference, now);
   if (earliest) return take_turn(*earliest, frame_bytes, now);
   if (!fastest) fastest = passed;
   if (fastest) reserve_link(fastest->receiver_id, frame_bytes, now);
   return fastest;
+}
+
+// A full uplink forfeits the turn, but not all those that a crowded host has collected.
+void TurnQueue::pass_turn(ReceiverId receiver_id, VirtualTime turn, TimePoint now) {
+  Entry& entry = get_entry(receiver_id);
+  if (host_links_.is_crowded(receiver_id, now)) entry.crowded_turn = turn;
+  if (uplinks_.is_full(receiver_id, now) && entry.crowded_turn != turn)
+    passed_receivers_.push_back(receiver_id);
+}
+
+bool TurnQueue::is_more_reliable(ReceiverId receiver_id, const std::optional<Choice>& other,
+                                 const Preference& preference, TimePoint now) {
+  return preference.avoids_failures() && !is_avoided(receiver_id, preference, now) &&
+         (!other || (is_host_avoided(other->receiver_id, preference, now) &&
+                     !is_host_avoided(receiver_id, preference, now)));
 }
 
 // The receiver takes its turn early, and keeps its phase.

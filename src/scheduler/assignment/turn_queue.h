@@ -128,6 +128,9 @@ class TurnQueue {
                    TimePoint now) const;
   bool is_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now);
   bool is_host_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now) const;
+  bool is_more_reliable(ReceiverId receiver_id, const std::optional<Choice>& other,
+                        const Preference& preference, TimePoint now);
+  void pass_turn(ReceiverId receiver_id, VirtualTime turn, TimePoint now);
   bool is_turn_near(const Choice& choice) const;
   bool is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,
                         const Preference& preference, TimePoint now);
