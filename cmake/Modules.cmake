@@ -1,5 +1,6 @@
 # Compiler settings, and the functions that declare a library, a program or a unit test.
 option(TFB_BUILD_TESTS "Build the tests, benchmarks and examples" ON)
+option(TFB_UNITY_TESTS "Compile the files of a unit test in batches, which is faster" ON)
 set(TFB_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -14,6 +15,9 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+if(CMAKE_UNITY_BUILD)
+  add_compile_options(-Wno-subobject-linkage)  # GCC takes the included source files for headers.
+endif()
 if(TFB_SANITIZERS)
   # -Og halves the build time of -O2.
   add_compile_options(-Og -fsanitize=${TFB_SANITIZERS} -fno-sanitize-recover=all)
@@ -56,7 +60,7 @@ function(tfb_add_test name)
   target_link_libraries(${name}_test PRIVATE
     ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES
-    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin UNITY_BUILD ${TFB_UNITY_TESTS})
   add_test(NAME ${name} COMMAND ${name}_test)
   if(test_SHARD_COUNT)
     math(EXPR last_index "${test_SHARD_COUNT} - 1")

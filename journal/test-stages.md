@@ -14,7 +14,7 @@
 | Builds, linters and tests in simulated time as four concurrent sequences, the one with that test at the highest priority | Chosen. Tests in real time no longer share the machine with simulations either. |
 | Builds at idle priority during the cluster tests | Not built. It would save the most, but builds also load the disk, and those tests check deadlines. |
 | fmt compiled once | Chosen: 3 to 14% less compile time for four source files. |
-| Precompiled headers | Not tried. clang-tidy cannot read those of GCC. |
+| Precompiled headers | Rejected: see [below](#compile-time). |
 | xdist distributes files, the four longest first | Chosen. A module's shared cluster run also happens only once. |
 | Each passed test deletes its files at once | Chosen: 0.1 GB remain instead of 11. We had feared for the `fsync` calls of other tests; a probe at 20 Hz saw one above 0.1 s in 8 minutes, at 0.11 s. |
 
@@ -22,6 +22,19 @@
 
 With a filled compiler cache, a clean clone passed in 1,034 s, of which the tests in real time took 670 s. With an empty cache, the
 concurrent steps took 636 s without the two other toolchains, because a format error ended their sequence. A whole cold run is not measured.
+
+## Compile time
+
+A cold run had grown to 2,317 s. The build with AddressSanitizer alone took 137 CPU minutes, and half of its object code was in the 89 files of the scheduler's tests:
+each instantiates the same fixtures and containers. These times are from a machine with other builds on it.
+
+| Option | Result |
+|---|---|
+| A precompiled header of the standard library, fmt and GoogleTest | 0.4 to 2 s less for each of eight files, which took 1 to 37 s: 12% in all. Rejected; the time goes to our own templates |
+| Unity builds, in batches of eight | 73 CPU minutes, with three batches that failed. Chosen for the tests and for all builds but the release's, which still shows that each file compiles alone |
+| clang-tidy on those batches | 143 runs instead of 716. Chosen. Naming errors and uses after a move that we planted in a library, an emulator and a test were all reported |
+
+It took about twenty renamed file-local names. A new collision is a compile error, but only once both files are in one batch.
 
 ## The quick tests
 

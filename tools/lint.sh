@@ -24,15 +24,20 @@ print_matches() {
   printf '%s\n' "${@:2}" | grep -E "$1" || true
 }
 
-# Headers are checked as part of the source files that include them.
-lint_cpp() {
-  local status=0
-  clang-format --dry-run --Werror "$@" || status=1
-  configure_build build/lint || return # A build may be running in build/.
-  print_matches '\.cpp$' "$@" |
-    xargs -r -d '\n' -n 1 -P "$JOB_COUNT" clang-tidy -p build/lint --quiet 2>&1 |
-    sed '/^[0-9]* warnings\? generated\.$/d' || status=1
-  return $status
+# run_clang_tidy IS_UNITY_BUILD FILE...: headers are checked as part of the source files that include
+# them. With a unity build, FILE... must be the whole tree, whose source files are checked in batches.
+run_clang_tidy() {
+  local directory=build/lint batches=() batched_files=() # A build may be running in build/.
+  rm -rf "$directory"
+  configure_build "$directory" -DCMAKE_UNITY_BUILD="$1" -DTFB_UNITY_TESTS="$1" || return
+  mapfile -t batches < <(find "$directory" -name 'unity_*.cxx')
+  ((${#batches[@]} == 0)) ||
+    mapfile -t batched_files < <(sed -n "s|^#include \"$PWD/\(.*\)\"$|\1|p" "${batches[@]}")
+  {
+    print_matches . "${batches[@]}"
+    print_matches '\.cpp$' "${@:2}" | sort | comm -23 - <(printf '%s\n' "${batched_files[@]}" | sort)
+  } | xargs -r -d '\n' -n 1 -P "$JOB_COUNT" clang-tidy -p "$directory" --quiet 2>&1 |
+    sed '/^[0-9]* warnings\? generated\.$/d'
 }
 
 run_ruff() {
@@ -55,11 +60,14 @@ lint_python() {
 
 # Runs every linter, also after one has failed.
 lint_files() {
-  local status=0
+  local status=0 is_whole_tree=ON
   select_files "$@"
   ((${#shell_files[@]} == 0)) || shellcheck --external-sources "${shell_files[@]}" || status=1
   ((${#python_files[@]} == 0)) || lint_python "${python_files[@]}" || status=1
-  ((${#cpp_files[@]} == 0)) || lint_cpp "${cpp_files[@]}" || status=1
+  ((${#cpp_files[@]} > 0)) || return $status
+  clang-format --dry-run --Werror "${cpp_files[@]}" || status=1
+  [[ ${*:-.} == . ]] || is_whole_tree=OFF
+  run_clang_tidy "$is_whole_tree" "${cpp_files[@]}" || status=1
   return $status
 }
 

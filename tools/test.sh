@@ -13,6 +13,8 @@ readonly LOG_DIRECTORY=build/test-logs
 readonly FAILURE_SUMMARY_LINE_COUNT=90
 readonly CLOCKLESS_CTEST_PATTERN='^(simulat|model|forced_recovery|(scheduler|receiver)(_shard|$))'
 readonly CLOCKLESS_PYTHON_DIRECTORIES=(tests/simulation tests/structure)
+# Only the release build compiles each source file alone.
+readonly UNITY_BUILD=-DCMAKE_UNITY_BUILD=ON
 readonly SLOW_CTEST_PATTERN='^(simulat|model|forced_recovery|fuzz)'
 readonly QUICK_PYTHON_TESTS=(
   tests/structure
@@ -86,7 +88,8 @@ build_with_toolchain() {
   # conda-forge's libstdc++.a was built for an earlier glibc, so its pthread references are weak.
   printf -v linker_flags -- '-u %s ' __pthread_key_create pthread_{create,detach,join,once} \
     pthread_cond_{broadcast,destroy,signal,wait} pthread_{get,set}specific pthread_key_delete
-  build_target "$prefix/build" programs -DTFB_BUILD_TESTS=OFF -DCMAKE_PREFIX_PATH="$prefix/debian" \
+  build_target "$prefix/build" programs -DTFB_BUILD_TESTS=OFF "$UNITY_BUILD" \
+    -DCMAKE_PREFIX_PATH="$prefix/debian" \
     -DCMAKE_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu -DCMAKE_EXE_LINKER_FLAGS="$linker_flags" \
     -DCMAKE_C_COMPILER="$prefix/bin/x86_64-conda-linux-gnu-gcc" \
     -DCMAKE_CXX_COMPILER="$prefix/bin/x86_64-conda-linux-gnu-g++"
@@ -107,7 +110,7 @@ build_previous_release() {
 
 run_asan_sequence() {
   is_stage_selected asan || return 0
-  run_step asan-build build_target build-asan all -DTFB_SANITIZERS=address,undefined
+  run_step asan-build build_target build-asan all -DTFB_SANITIZERS=address,undefined "$UNITY_BUILD"
   run_step asan-clockless run_ctest build-asan --tests-regex "$CLOCKLESS_CTEST_PATTERN" \
     --exclude-regex '^model'
 }
@@ -138,7 +141,8 @@ run_remaining_sequence() {
 
 run_other_builds() {
   if is_stage_selected tsan; then
-    run_step tsan-build build_target build-tsan threaded_tests -DTFB_SANITIZERS=thread
+    run_step tsan-build build_target build-tsan threaded_tests -DTFB_SANITIZERS=thread \
+      "$UNITY_BUILD"
   fi
   if needs_previous_release; then run_step previous-release-build build_previous_release; fi
 }

@@ -14,14 +14,14 @@ namespace tfb {
 
 namespace {
 
-constexpr std::uint64_t kWordBytes = sizeof(PieceContent::unique_word);
+constexpr std::uint64_t kUniqueWordBytes = sizeof(PieceContent::unique_word);
 
 // Writes only a piece's unique word. The region starts with one cell for each such word. The
 // pattern follows, and all pieces share it.
 class SharedPatternWriter final : public PieceWriter {
  public:
   static constexpr std::uint32_t kCellCount = (1 << 17) - 8;
-  static constexpr std::uint64_t kPatternOffset = kCellCount * kWordBytes;
+  static constexpr std::uint64_t kPatternOffset = kCellCount * kUniqueWordBytes;
 
   explicit SharedPatternWriter(std::span<std::uint8_t> region) : region_(region) {}
 
@@ -29,10 +29,10 @@ class SharedPatternWriter final : public PieceWriter {
     if (cells_.get_free_count() == 0) return std::nullopt;
     const std::uint32_t cell_index = cells_.allocate_index();
     write_cell(cell_index, content.unique_word);
-    const std::uint64_t cell_bytes = std::min(content.size_bytes, kWordBytes);
-    const Segment pattern{kPatternOffset + content.pattern_word_index * kWordBytes,
+    const std::uint64_t cell_bytes = std::min(content.size_bytes, kUniqueWordBytes);
+    const Segment pattern{kPatternOffset + content.pattern_word_index * kUniqueWordBytes,
                           content.size_bytes - cell_bytes};
-    return WrittenPiece{cell_index, {Segment{cell_index * kWordBytes, cell_bytes}, pattern}};
+    return WrittenPiece{cell_index, {Segment{cell_index * kUniqueWordBytes, cell_bytes}, pattern}};
   }
 
   void inherit_piece(std::uint32_t cell_index, std::span<const Segment> /*segments*/) override {
@@ -50,7 +50,7 @@ class SharedPatternWriter final : public PieceWriter {
 
  private:
   void write_cell(std::uint32_t cell_index, std::uint64_t word) {
-    std::memcpy(&region_[cell_index * kWordBytes], &word, kWordBytes);
+    std::memcpy(&region_[cell_index * kUniqueWordBytes], &word, kUniqueWordBytes);
   }
 
   std::span<std::uint8_t> region_;
@@ -68,9 +68,9 @@ class RingWriter final : public PieceWriter {
     if (content.size_bytes > get_free_bytes()) return std::nullopt;
     const WrittenPiece piece{next_allocation_id_++, get_next_segments(content.size_bytes)};
     if (content.size_bytes > 0) held_offsets_[piece.allocation_id] = write_offset_;
-    const std::uint64_t word_bytes = std::min(content.size_bytes, kWordBytes);
+    const std::uint64_t word_bytes = std::min(content.size_bytes, kUniqueWordBytes);
     append_bytes(get_object_bytes(content.unique_word).first(word_bytes));
-    append_bytes(ByteView(pattern_).subspan(content.pattern_word_index * kWordBytes,
+    append_bytes(ByteView(pattern_).subspan(content.pattern_word_index * kUniqueWordBytes,
                                             content.size_bytes - word_bytes));
     return piece;
   }

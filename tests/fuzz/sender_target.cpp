@@ -11,7 +11,7 @@ namespace tfb::fuzz {
 namespace {
 
 // Whatever the input, each piece gets one outcome, and is not used after its release.
-struct CheckedOutput : SenderOutput {
+struct CheckedSenderOutput : SenderOutput {
   void send_to_replica(ReplicaIndex /*replica*/, ByteView message) override {
     check_invariant(decode<NodeMessage>(message).has_value(), "the message is well-formed");
   }
@@ -38,7 +38,7 @@ struct CheckedOutput : SenderOutput {
 }  // namespace
 
 void fuzz_sender(FuzzInput& input) {
-  CheckedOutput output;
+  CheckedSenderOutput output;
   TimePoint now{1h};
   Sender sender({.process_token = 1, .stored_state = input.take_bytes(input.take_byte() % 16)},
                 output);

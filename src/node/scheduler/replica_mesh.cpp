@@ -12,7 +12,7 @@ namespace {
 
 // A follower forwards the statuses of many senders, so its connection gets as many reads as a slice
 // of the nodes' connections. See journal/leader-load.md.
-constexpr MessageLimits kLimits{
+constexpr MessageLimits kMeshLimits{
     .max_queued_bytes = 64 << 20, .max_read_count = 32, .has_parts = true};
 // Precedes an IdentityMessage. No other message begins with it.
 constexpr std::uint8_t kIdentityPrefix = 0xFF;
@@ -121,7 +121,7 @@ void ReplicaMesh::adopt_socket(ReplicaIndex peer, std::optional<MessageConnectio
                : callbacks_.on_message(peer, message);
   };
   const std::lock_guard lock(connection_mutex_);
-  connection.emplace(context_.loop, std::move(socket), kLimits,
+  connection.emplace(context_.loop, std::move(socket), kMeshLimits,
                      context_.replica_directory.intercept_addresses(receive_message),
                      std::bind_front(&ReplicaMesh::handle_close, this, peer, std::ref(connection)));
   context_.replica_directory.send_addresses(*connection);

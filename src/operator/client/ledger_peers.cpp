@@ -5,7 +5,7 @@
 namespace tfb {
 namespace {
 
-constexpr Duration kPageTimeout = 2s;
+constexpr Duration kPeerPageTimeout = 2s;
 
 class PeerChannel {
  public:
@@ -15,7 +15,8 @@ class PeerChannel {
 
   std::optional<LedgerPage> fetch_page(const LedgerQuery& query, const Endpoint& endpoint) {
     channel_.set_endpoint(endpoint);
-    auto reply = channel_.exchange_request(LedgerRequest{query}, get_current_time() + kPageTimeout);
+    auto reply =
+        channel_.exchange_request(LedgerRequest{query}, get_current_time() + kPeerPageTimeout);
     if (!reply) return std::nullopt;
     LedgerPage* page = std::get_if<LedgerPage>(&*reply);
     return page != nullptr ? std::move(*page) : LedgerPage{};

@@ -12,7 +12,7 @@
 namespace tfb {
 namespace {
 
-constexpr std::size_t kMaxRecordCount = 100'000;
+constexpr std::size_t kMaxEventRecordCount = 100'000;
 constexpr Duration kMergeGap = 1s;
 
 struct Event {
@@ -232,14 +232,14 @@ Json describe_each_event(LedgerSession& ledger, const NodeDirectory& nodes,
 Json describe_events(LedgerSession& ledger, const NodeDirectory& nodes, RecordFilter filter,
                      std::size_t limit) {
   filter.types = get_event_types();
-  const std::vector<IndexedRecord> records = ledger.find_last_records(filter, kMaxRecordCount);
+  const std::vector<IndexedRecord> records = ledger.find_last_records(filter, kMaxEventRecordCount);
   EventReader reader(nodes, ledger.find_context_before(records));
   std::vector<Event> events = merge_events(records, reader);
   Json entries = Json::array();
   for (auto event = events.rbegin(); event != events.rend() && entries.size() < limit; ++event) {
     entries.push_back(describe_event(std::move(*event), nodes));
   }
-  return {{"is_truncated", events.size() > limit || records.size() == kMaxRecordCount},
+  return {{"is_truncated", events.size() > limit || records.size() == kMaxEventRecordCount},
           {"events", entries}};
 }
 

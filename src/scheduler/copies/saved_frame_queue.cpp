@@ -11,9 +11,9 @@ namespace {
 
 // A receiver's silence or backoff changes with time alone. It is well below credit_wait, after
 // which a reservation expires.
-constexpr Duration kCheckPeriod = 50ms;
+constexpr Duration kQueueCheckPeriod = 50ms;
 // These bound a step to about 2 ms.
-constexpr std::size_t kMaxStepFrameCount = 512;
+constexpr std::size_t kMaxStepQueuedFrameCount = 512;
 constexpr std::size_t kMaxStepRunCount = kMaxPartitionCount;
 constexpr std::size_t kMaxStepSkipCount = 4096;
 
@@ -69,7 +69,7 @@ std::vector<ExtentRequest> SavedFrameQueue::assign_frames(TimePoint now) {
   std::vector<ExtentRequest> requests;
   step_frame_count_ = 0;
   auto run = runs_.lower_bound(next_run_id_);
-  for (std::size_t count = 0; count < run_count && step_frame_count_ < kMaxStepFrameCount;
+  for (std::size_t count = 0; count < run_count && step_frame_count_ < kMaxStepQueuedFrameCount;
        ++count) {
     if (run == runs_.end()) run = runs_.begin();
     RunQueue& queue = run->second;
@@ -89,10 +89,10 @@ std::vector<ExtentRequest> SavedFrameQueue::assign_frames(TimePoint now) {
   }
   next_run_id_ = run == runs_.end() ? 0 : run->first;
   if (is_full_check) {
-    check_time_ = now + kCheckPeriod;
+    check_time_ = now + kQueueCheckPeriod;
     check_pacer_.record_scan(run_count * state_.receivers.size(), now);
   }
-  if (step_frame_count_ >= kMaxStepFrameCount) check_time_ = kLongAgo;
+  if (step_frame_count_ >= kMaxStepQueuedFrameCount) check_time_ = kLongAgo;
   return requests;
 }
 
@@ -121,7 +121,7 @@ FrameId SavedFrameQueue::visit_frames(Pass& pass, FrameId first_id, std::size_t 
   pass.skipped_keys.clear();
   auto next = frame_ids.lower_bound(first_id);
   while (next != frame_ids.end() && pass.skipped_keys.size() < max_skip_count &&
-         step_frame_count_ < kMaxStepFrameCount) {
+         step_frame_count_ < kMaxStepQueuedFrameCount) {
     const FrameKey key{pass.run_id, *next};
     const FrameRecord* frame = state_.find_frame(key);
     // Only the oldest frames have reservations, which make space that a smaller frame lacks.

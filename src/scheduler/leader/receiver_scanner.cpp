@@ -5,7 +5,7 @@ namespace tfb {
 namespace {
 
 // A move takes at least this long, so 64 frames leave within about 3 s.
-constexpr Duration kCheckPeriod = 50ms;
+constexpr Duration kReceiverScanPeriod = 50ms;
 
 // A check visits each receiver about this often.
 constexpr std::size_t kScanCount = 5;
@@ -48,7 +48,7 @@ void ReceiverScanner::advance_time(double frame_rate_hz, TimePoint now) {
 }
 
 void ReceiverScanner::check_workers(double frame_rate_hz, TimePoint now) {
-  check_time_ = now + kCheckPeriod;
+  check_time_ = now + kReceiverScanPeriod;
   const ClusterState& state = proposer_.get_state();
   for (const PartitionState& partition : state.partitions) {
     const PartitionIndex index = partition.get_index();

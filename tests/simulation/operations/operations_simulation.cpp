@@ -6,7 +6,7 @@
 namespace tfb::simulation {
 namespace {
 
-constexpr Duration kBackupDeadline = 10s;  // P7.
+constexpr Duration kFirstBackupDeadline = 10s;  // P7.
 constexpr Duration kBurstFramePeriod = 2ms;
 // A replica knows a node's state after a heartbeat, of which one may be lost.
 constexpr Duration kStatusDelay = 2 * kReceiverHeartbeatPeriod;
@@ -253,9 +253,10 @@ class OperationsSimulation final : public ForkingSimulation {
       std::erase_if(keys, [&](const auto& entry) { return !is_pending(entry.first); });
       return keys.empty();
     };
-    if (environment_.run_until(remove_protected_frames, kBackupDeadline)) return;
+    if (environment_.run_until(remove_protected_frames, kFirstBackupDeadline)) return;
     throw Violation(fmt::format("P7: {} frames of {} have no backup after {} s, such as {}",
-                                keys.size(), name, kBackupDeadline / 1s, keys.begin()->second));
+                                keys.size(), name, kFirstBackupDeadline / 1s,
+                                keys.begin()->second));
   }
 
   // Some absent receivers never return. A removed sender returns if a frame needs it.

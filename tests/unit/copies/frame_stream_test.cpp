@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr FrameKey kKey{3, 7};
+constexpr FrameKey kStreamedKey{3, 7};
 
 class FrameStreamTest : public testing::Test {
  protected:
@@ -21,7 +21,7 @@ class FrameStreamTest : public testing::Test {
     const FileDescriptor target(sockets[0]);
     const SocketThread source(FileDescriptor{sockets[1]}, [this](int socket) {
       try {
-        send_frame(socket, {kKey.run_id, kKey.frame_id, pieces_});
+        send_frame(socket, {kStreamedKey.run_id, kStreamedKey.frame_id, pieces_});
       } catch (const std::system_error&) {  // The target has refused the frame.
       }
     });
@@ -42,7 +42,7 @@ class FrameStreamTest : public testing::Test {
 };
 
 TEST_F(FrameStreamTest, PiecesArriveAtAlignedOffsets) {
-  const std::vector<PieceLocation> locations = transfer_frame(kKey);
+  const std::vector<PieceLocation> locations = transfer_frame(kStreamedKey);
   ASSERT_EQ(locations.size(), 3);
   EXPECT_EQ(locations[2].sender_id, SenderId{5});
   EXPECT_EQ(locations[2].offset_bytes, get_aligned_size(payload_.size()));
@@ -52,14 +52,14 @@ TEST_F(FrameStreamTest, PiecesArriveAtAlignedOffsets) {
 
 TEST_F(FrameStreamTest, PieceThatChangedAtTheSourceIsRefused) {
   payload_.back() = 0;
-  expect_refusal(kKey, "wrong checksum for sender_id=0");
+  expect_refusal(kStreamedKey, "wrong checksum for sender_id=0");
 }
 
 TEST_F(FrameStreamTest, OtherFrameIsRefused) { expect_refusal({3, 8}, "frame header"); }
 
 TEST_F(FrameStreamTest, FrameBeyondTheMemoryIsRefused) {
   memory_.resize(memory_.size() - kPieceAlignmentBytes);
-  expect_refusal(kKey, "piece table");
+  expect_refusal(kStreamedKey, "piece table");
 }
 
 }  // namespace

@@ -10,14 +10,14 @@
 namespace tfb {
 namespace {
 
-constexpr std::uint32_t kSlotCount = 6;
-constexpr FrameId kFrameCount = 60;
+constexpr std::uint32_t kBatchSlotCount = 6;
+constexpr FrameId kBatchFrameCount = 60;
 constexpr FrameId kHungFrameId = 4;
 
 struct BatchCase {
   std::uint32_t max_delivery_count = 3;
   std::size_t min_batch_size = 1;  // The worker waits until it has this many frames.
-  std::size_t max_batch_size = kSlotCount;
+  std::size_t max_batch_size = kBatchSlotCount;
   int hung_delivery_number = 0;  // Another worker takes this delivery of kHungFrameId, and hangs.
 };
 
@@ -25,7 +25,7 @@ struct BatchCase {
 class BatchWorkerTest : public testing::TestWithParam<BatchCase>, ReceiverOutput {
  protected:
   void run_step() {
-    while (view_.frames.size() < kSlotCount) {
+    while (view_.frames.size() < kBatchSlotCount) {
       ++view_.assignment_count;
       view_.frames.push_back({{1, next_frame_id_++}, AttemptId{view_.assignment_count}});
       view_.frames.back().is_quarantine_allowed = true;
@@ -107,7 +107,7 @@ class BatchWorkerTest : public testing::TestWithParam<BatchCase>, ReceiverOutput
   void find_backup(const StoredBackup& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 
-  Receiver receiver_{{.profile = {.slot_count = kSlotCount, .capacity_hz = 10},
+  Receiver receiver_{{.profile = {.slot_count = kBatchSlotCount, .capacity_hz = 10},
                       .process_token = 1,
                       .max_delivery_count = GetParam().max_delivery_count},
                      *this};
@@ -115,7 +115,7 @@ class BatchWorkerTest : public testing::TestWithParam<BatchCase>, ReceiverOutput
   TimePoint now_{1h};
   FrameId next_frame_id_ = 0;
   int hung_frame_delivery_count_ = 0;
-  std::array<FrameId, kSlotCount> ids_{};
+  std::array<FrameId, kBatchSlotCount> ids_{};
   std::vector<SlotIndex> batch_;
   std::vector<SlotIndex> hung_slots_;
   std::vector<SlotIndex> quarantined_slots_;
@@ -123,7 +123,7 @@ class BatchWorkerTest : public testing::TestWithParam<BatchCase>, ReceiverOutput
 
 TEST_P(BatchWorkerTest, OnlyCorruptFramesFailAndEveryFrameEnds) {
   for (int step = 0; step < 20'000; ++step) run_step();
-  for (FrameId id = 0; id < kFrameCount; ++id) {
+  for (FrameId id = 0; id < kBatchFrameCount; ++id) {
     if (id == kHungFrameId && GetParam().hung_delivery_number > 0) continue;
     EXPECT_TRUE((is_corrupt(id) ? failed_ids_ : released_ids_).contains(id)) << id;
   }

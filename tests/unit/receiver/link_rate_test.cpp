@@ -6,7 +6,7 @@
 namespace tfb {
 namespace {
 
-constexpr std::uint64_t kFrameBytes = 500'000;
+constexpr std::uint64_t kLinkFrameBytes = 500'000;
 
 class LinkRateTest : public testing::Test {
  protected:
@@ -35,9 +35,9 @@ class LinkRateTest : public testing::Test {
 };
 
 TEST_F(LinkRateTest, ACopyFromAnotherReceiverDoesNotChangeTheRate) {
-  run_attempt({.frame_bytes = kFrameBytes}, 1000);
+  run_attempt({.frame_bytes = kLinkFrameBytes}, 1000);
   for (const std::uint64_t bytes_per_ms : {1000, 100'000}) {
-    run_attempt({.frame_bytes = kFrameBytes, .source = CopySource{}}, bytes_per_ms);
+    run_attempt({.frame_bytes = kLinkFrameBytes, .source = CopySource{}}, bytes_per_ms);
     EXPECT_NEAR(forecaster_.get_peak_bytes_per_s(), 1e6, 1e4);
   }
 }
@@ -45,31 +45,31 @@ TEST_F(LinkRateTest, ACopyFromAnotherReceiverDoesNotChangeTheRate) {
 TEST_F(LinkRateTest, TheRateHoldsOnlyForFramesThatHaveArrived) {
   run_attempt({.frame_bytes = 64}, 1000);
   EXPECT_EQ(forecaster_.get_measured_frame_bytes(), 64);
-  run_attempt({.frame_bytes = kFrameBytes}, 0);
+  run_attempt({.frame_bytes = kLinkFrameBytes}, 0);
   EXPECT_EQ(forecaster_.get_measured_frame_bytes(), 64);
-  run_attempt({.frame_bytes = kFrameBytes}, 1000);
-  EXPECT_EQ(forecaster_.get_measured_frame_bytes(), kFrameBytes);
+  run_attempt({.frame_bytes = kLinkFrameBytes}, 1000);
+  EXPECT_EQ(forecaster_.get_measured_frame_bytes(), kLinkFrameBytes);
 }
 
 TEST_F(LinkRateTest, FramesThatFitABurstDoNotSetTheRateOfLargeOnes) {
-  const ListedFrame small_frame{.frame_bytes = kFrameBytes / 100};
-  run_attempt(small_frame, kFrameBytes);
-  run_attempt({.frame_bytes = kFrameBytes}, 1000);
-  run_attempt(small_frame, kFrameBytes);
+  const ListedFrame small_frame{.frame_bytes = kLinkFrameBytes / 100};
+  run_attempt(small_frame, kLinkFrameBytes);
+  run_attempt({.frame_bytes = kLinkFrameBytes}, 1000);
+  run_attempt(small_frame, kLinkFrameBytes);
   EXPECT_NEAR(forecaster_.get_peak_bytes_per_s(), 1e6, 1e4);
 }
 
 TEST_F(LinkRateTest, SmallerFramesCorrectARateThatMispredictsThem) {
-  run_attempt({.frame_bytes = kFrameBytes}, 100);  // During a fault.
-  run_attempt({.frame_bytes = kFrameBytes / 5}, kFrameBytes);
+  run_attempt({.frame_bytes = kLinkFrameBytes}, 100);  // During a fault.
+  run_attempt({.frame_bytes = kLinkFrameBytes / 5}, kLinkFrameBytes);
   EXPECT_GT(forecaster_.get_peak_bytes_per_s(), 1e7);
 }
 
 TEST_F(LinkRateTest, ARateThatIsTooHighFallsAfterTwoRevocationsInARow) {
-  run_attempt({.frame_bytes = kFrameBytes}, kFrameBytes);  // It had waited in the sockets.
-  run_attempt({.frame_bytes = kFrameBytes}, 1000, 100ms);
+  run_attempt({.frame_bytes = kLinkFrameBytes}, kLinkFrameBytes);  // It had waited in the sockets.
+  run_attempt({.frame_bytes = kLinkFrameBytes}, 1000, 100ms);
   EXPECT_GT(forecaster_.get_peak_bytes_per_s(), 1e8);
-  run_attempt({.frame_bytes = kFrameBytes}, 1000, 100ms);
+  run_attempt({.frame_bytes = kLinkFrameBytes}, 1000, 100ms);
   EXPECT_NEAR(forecaster_.get_peak_bytes_per_s(), 1e6, 1e4);
 }
 

@@ -7,6 +7,8 @@
 namespace tfb {
 
 inline constexpr RunId kRunId = 7;
+inline constexpr FrameKey kKey{kRunId, 0};
+inline constexpr ReceiverId kOwner{0};
 inline constexpr std::uint32_t kSlotCount = 2;
 inline constexpr std::uint64_t kSlotBytes = 4096;
 

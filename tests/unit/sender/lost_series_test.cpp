@@ -12,8 +12,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr PieceHandle kHandle{42};
-constexpr std::uint64_t kToken = 9;
+constexpr PieceHandle kLostHandle{42};
+constexpr std::uint64_t kSeriesToken = 9;
 constexpr FrameKey kStampedKey{1, 30};
 constexpr FrameIdentity kFrame{{2, 30}, RunUid{22}, FrameDigest{7}};
 constexpr LogPoint kLostPoint{EpochId{5}, 100};
@@ -48,14 +48,14 @@ class LostSeriesTest : public testing::Test, SenderOutput {
 
   void restart_sender() {
     DecisionJournal(journal_).record_snapshot(lost_);
-    Sender sender({.process_token = kToken, .journal_memory = journal_}, *this);
+    Sender sender({.process_token = kSeriesToken, .journal_memory = journal_}, *this);
     const TimePoint now{1h};
-    sender.add_piece({.handle = kHandle, .key = kStampedKey, .is_recovered = true}, now);
+    sender.add_piece({.handle = kLostHandle, .key = kStampedKey, .is_recovered = true}, now);
     ASSERT_TRUE(sender.receive_message(0, encode(SenderMessage{recovered_}), now));
   }
 
   SenderSnapshot lost_{.position = kLostPoint.position};
-  SenderSnapshot recovered_{200, Incarnation{199}, kToken};
+  SenderSnapshot recovered_{200, Incarnation{199}, kSeriesToken};
   std::vector<Outcome> outcomes_;
   std::vector<PieceHandle> releases_;
   std::vector<FrameIdentity> quarantined_frames_;

@@ -7,7 +7,7 @@
 namespace tfb {
 namespace {
 
-constexpr FrameKey kKey{1, 5};
+constexpr FrameKey kMissingKey{1, 5};
 constexpr LogPosition kPosition = 20;
 
 struct StatusOutput : SenderOutput {
@@ -27,12 +27,13 @@ struct StatusOutput : SenderOutput {
   std::optional<SenderStatus> status;
 };
 
-// Starts a sender while kKey is saved and unreleased.
+// Starts a sender while kMissingKey is saved and unreleased.
 LogPosition get_reported_position(bool has_piece, bool release_on_saved) {
   const TimePoint now{1h};
   StatusOutput output;
   Sender sender({.process_token = 9, .release_on_saved = release_on_saved}, output);
-  if (has_piece) sender.add_piece({PieceHandle{1}, kKey, PieceKind::kData, 100, now, true}, now);
+  if (has_piece)
+    sender.add_piece({PieceHandle{1}, kMissingKey, PieceKind::kData, 100, now, true}, now);
   sender.set_replica_connected(0, true);
   sender.advance_time(now);
   SenderSnapshot snapshot;
@@ -40,7 +41,7 @@ LogPosition get_reported_position(bool has_piece, bool release_on_saved) {
   snapshot.incarnation = Incarnation{1};
   snapshot.process_token = 9;
   snapshot.run = {.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}};
-  snapshot.unreleased_frames = {kKey};
+  snapshot.unreleased_frames = {kMissingKey};
   EXPECT_TRUE(sender.receive_message(0, encode(SenderMessage{snapshot}), now));
   const SenderMessage batch{DecisionBatch{1, kPosition, kPosition}};
   EXPECT_TRUE(sender.receive_message(0, encode(batch), now));

@@ -7,17 +7,17 @@
 namespace tfb {
 namespace {
 
-constexpr std::uint64_t kToken = 9;
+constexpr std::uint64_t kSenderToken = 9;
 
 // Three replicas, which send a batch every 10 ms to a sender that has subscribed.
 class SlowReplicaTest : public testing::Test, public SenderOutput {
  protected:
   void start_sender(const Timing& timing = {}) {
-    sender_.emplace(SenderOptions{.process_token = kToken, .timing = timing}, *this);
+    sender_.emplace(SenderOptions{.process_token = kSenderToken, .timing = timing}, *this);
     for (ReplicaIndex replica = 0; replica < 3; ++replica)
       sender_->set_replica_connected(replica, true);
     sender_->advance_time(now_);
-    receive_message(0, SenderSnapshot{1, Incarnation{1}, kToken});
+    receive_message(0, SenderSnapshot{1, Incarnation{1}, kSenderToken});
   }
 
   void receive_message(ReplicaIndex replica, const SenderMessage& message) {

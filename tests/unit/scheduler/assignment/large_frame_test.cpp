@@ -4,7 +4,7 @@
 namespace tfb {
 namespace {
 
-constexpr std::uint64_t kUnitBytes = kSenderCount * 64;
+constexpr std::uint64_t kFrameUnitBytes = kSenderCount * 64;
 
 class LargeFrameTest : public LeaderTest {
  protected:
@@ -13,7 +13,7 @@ class LargeFrameTest : public LeaderTest {
     ClusterState state = make_running_cluster(kSenderCount, {10});
     ReceiverProfile& profile = state.receivers[0].profile;
     profile.slot_count = 64;
-    profile.slot_bytes = profile.buffer_bytes = 8 * kUnitBytes;
+    profile.slot_bytes = profile.buffer_bytes = 8 * kFrameUnitBytes;
     edit_report_ = [this](ReceiverReport& report) {
       report.credit_limit += 64 - kSlotCount;
       report.unlisted_extents = unlisted_extents_;
@@ -41,7 +41,7 @@ class LargeFrameTest : public LeaderTest {
   // In units.
   std::optional<std::uint64_t> find_offset(FrameId frame_id) const {
     for (const AssignFrame& command : list_commands<AssignFrame>()) {
-      if (command.key.frame_id == frame_id) return command.extent_offset / kUnitBytes;
+      if (command.key.frame_id == frame_id) return command.extent_offset / kFrameUnitBytes;
     }
     return std::nullopt;
   }
@@ -91,7 +91,7 @@ TEST_F(LargeFrameTest, TooLargeDropGivesTheFrameSizeAndTheLargestPiece) {
 }
 
 TEST_F(LargeFrameTest, ExtentThatTheReceiverStillUsesIsNoCredit) {
-  unlisted_extents_ = {{0, kUnitBytes}};
+  unlisted_extents_ = {{0, kFrameUnitBytes}};
   release_frames({0, 4, 5});
   EXPECT_EQ(find_offset(publish_units(1)), 4);
 }

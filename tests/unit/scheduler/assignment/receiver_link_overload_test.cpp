@@ -4,18 +4,18 @@
 namespace tfb {
 namespace {
 
-constexpr std::size_t kReceiverCount = 20;
-constexpr std::uint32_t kLargeSlotCount = 32;
+constexpr std::size_t kLinkCount = 20;
+constexpr std::uint32_t kSlotCountPerLink = 32;
 constexpr Duration kWireTime = 290ms;
 
 class ReceiverLinkOverloadTest : public LeaderTest {
  protected:
   // Offers 100 frames per second. Each link builds its frames one after another.
   void run_overload(Duration duration) {
-    ClusterState state = make_running_cluster(kSenderCount, std::vector(kReceiverCount, 16.0));
-    for (std::size_t index = 0; index < kReceiverCount; ++index) {
+    ClusterState state = make_running_cluster(kSenderCount, std::vector(kLinkCount, 16.0));
+    for (std::size_t index = 0; index < kLinkCount; ++index) {
       state.receivers[index].copy_address = "10.0.0." + std::to_string(index) + ":1";
-      state.receivers[index].profile.slot_count = kLargeSlotCount;
+      state.receivers[index].profile.slot_count = kSlotCountPerLink;
     }
     proposer_.emplace(std::move(state), BeginTerm{1}, farm_, timing_, now_, now_);
     edit_report_ = [this](ReceiverReport& report) { advance_link(report); };
@@ -35,7 +35,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
   }
 
   QueueReport receiver_queues_;  // The first stating_receiver_count_ receivers report them.
-  std::size_t stating_receiver_count_ = kReceiverCount;
+  std::size_t stating_receiver_count_ = kLinkCount;
   std::optional<ReceiverId> overestimated_receiver_;
   Duration measured_link_time_ = kWireTime;
   // The first is missing twice as long as the others.
@@ -43,7 +43,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
 
  private:
   void advance_link(ReceiverReport& report) {
-    report.credit_limit += kLargeSlotCount - kSlotCount;
+    report.credit_limit += kSlotCountPerLink - kSlotCount;
     if (to_integer(report.receiver_id) < stating_receiver_count_) report.queues = receiver_queues_;
     Duration end_delay{};
     for (SlotReport& slot : report.slots) {
@@ -87,7 +87,7 @@ TEST_F(ReceiverLinkOverloadTest, OnlySenderWithLargePiecesIsNotNamedForItsDelay)
 
 TEST_F(ReceiverLinkOverloadTest, AMinorityOfBusyLinksIsNotNamed) {
   receiver_queues_.link_busy_percent = 100;
-  stating_receiver_count_ = kReceiverCount / 2 - 1;
+  stating_receiver_count_ = kLinkCount / 2 - 1;
   expect_drops(Attribution::kUndetermined, {}, /*names_receiver=*/false);
 }
 
@@ -130,8 +130,7 @@ TEST_F(StalePeakRateTest, DropsNameNoSender) {
 
 TEST_F(StalePeakRateTest, WindowHasTwoAttemptsPerLink) {
   run_overload(8s);
-  EXPECT_GE(proposer_->get_estimates(now_).flow.open_count,
-            0.95 * kMinWindowCount * kReceiverCount);
+  EXPECT_GE(proposer_->get_estimates(now_).flow.open_count, 0.95 * kMinWindowCount * kLinkCount);
 }
 
 TEST_F(ReceiverLinkOverloadTest, AReceiverWhoseRateIsOverestimatedKeepsItsShare) {
@@ -143,7 +142,7 @@ TEST_F(ReceiverLinkOverloadTest, AReceiverWhoseRateIsOverestimatedKeepsItsShare)
     receivers[assignment.key] = assignment.receiver_id;
   for (const SaveFrame& save : list_commands<SaveFrame>())
     save_count += receivers.at(save.key) == overestimated_receiver_;
-  const double share = static_cast<double>(count_outcomes(Outcome::kSaved)) / kReceiverCount;
+  const double share = static_cast<double>(count_outcomes(Outcome::kSaved)) / kLinkCount;
   EXPECT_NEAR(static_cast<double>(save_count), share, kBalanceTolerance * share);
 }
 

@@ -7,7 +7,7 @@ namespace tfb {
 namespace {
 
 constexpr std::uint32_t kRackSize = 20;
-constexpr Duration kFramePeriod = 10ms;
+constexpr Duration kUplinkFramePeriod = 10ms;
 
 // Two racks take frames in turn. A receiver whose uplink is full is passed over.
 class UplinkAccountsTest : public testing::Test {
@@ -25,7 +25,7 @@ class UplinkAccountsTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       while (!saves_.empty() && saves_.begin()->first <= now_)
         accounts_.record_event(saves_.extract(saves_.begin()).mapped(), now_);
-      if (now_.time_since_epoch() % kFramePeriod != 0ms) continue;
+      if (now_.time_since_epoch() % kUplinkFramePeriod != 0ms) continue;
       std::uint32_t index = turn_count_++ % (2 * kRackSize);
       if (accounts_.is_full(ReceiverId{index}, now_)) index = turn_count_++ % (2 * kRackSize);
       const AttemptId attempt{turn_count_};

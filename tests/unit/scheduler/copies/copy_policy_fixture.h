@@ -12,8 +12,6 @@ namespace tfb {
 
 inline constexpr std::uint32_t kLargeSlotCount = 64;
 
-inline constexpr FrameKey kKey{kRunId, 0};
-inline constexpr ReceiverId kOwner{0};
 inline constexpr RunId kOtherRunId = kRunId + 1;
 inline constexpr SenderId kOtherSender{1};
 

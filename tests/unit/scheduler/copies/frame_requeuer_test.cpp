@@ -10,9 +10,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr FrameKey kKey{kRunId, 0};
 constexpr FrameKey kOtherKey{kRunId, 1};
-constexpr ReceiverId kOwner{0};
 constexpr ReceiverId kOther{1};
 constexpr DeliveryCounts kCounts{.lost_worker_count = 1, .has_shared_loss = true};
 

@@ -4,8 +4,6 @@
 namespace tfb {
 namespace {
 
-constexpr FrameKey kKey{kRunId, 0};
-
 // Receiver 0 gives kKey back. Receiver 1 has no credit, and receiver 2 has a broken path.
 TEST(MoveTargetTest, FrameWaitsForABusyReceiverUnlessOnlyOneWithABrokenPathIsLeft) {
   ClusterState state = make_running_cluster(1, {1, 1, 1});

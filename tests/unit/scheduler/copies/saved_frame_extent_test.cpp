@@ -9,7 +9,6 @@ namespace tfb {
 namespace {
 
 constexpr std::uint64_t kUnitBytes = 64;
-constexpr ReceiverId kOwner{0};
 constexpr ReceiverId kTarget{1};
 constexpr FrameKey kLargeKey{kRunId, 100};
 constexpr FrameKey kNewKey{kRunId, 200};

@@ -17,7 +17,7 @@ using testing::Each;
 constexpr RunId kPhysicsId = 1;
 constexpr RunId kCalibrationId = 2;
 constexpr RunId kNextId = 3;
-constexpr std::uint32_t kReceiverCount = 5;
+constexpr std::uint32_t kOwnerCount = 5;
 constexpr std::uint32_t kOwnerSlotCount = 8;
 constexpr FrameKey kPhysicsKey{kPhysicsId, 0};
 constexpr FrameKey kCalibrationKey{kCalibrationId, 0};
@@ -30,7 +30,7 @@ class SavedFrameOwnerTest : public testing::Test {
     commit_command(ListSenders{{"0", "1"}});
     for (const SenderId id : {SenderId{0}, SenderId{1}})
       commit_command(RegisterSender{id, {std::to_string(to_integer(id))}, 1});
-    for (std::uint32_t index = 0; index < kReceiverCount; ++index) start_receiver(index);
+    for (std::uint32_t index = 0; index < kOwnerCount; ++index) start_receiver(index);
   }
 
   void begin_term(ClusterState state) {
@@ -95,7 +95,7 @@ class SavedFrameOwnerTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
       for (const SenderId id : {SenderId{0}, SenderId{1}})
         farm_.record_status({.sender_id = id, .position = get_state().position}, now_);
-      for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
+      for (std::uint32_t index = 0; index < kOwnerCount; ++index) {
         if (!down_indexes_.contains(index)) send_report(index);
       }
       scanner_->advance_time(0, now_);
@@ -229,7 +229,7 @@ TEST_F(SavedFrameOwnerTest, FrameThatFitsDoesNotWaitBehindManyThatFitNowhere) {
   start_run(kPhysicsId, 0, "01234");
   for (std::uint32_t index = 1; index < 4; ++index) save_frames(kPhysicsId, index, kOwnerSlotCount);
   save_frames(kPhysicsId, 4, 1, /*frame_bytes=*/512);
-  for (std::uint32_t index = 1; index < kReceiverCount; ++index) retire_receiver(index);
+  for (std::uint32_t index = 1; index < kOwnerCount; ++index) retire_receiver(index);
   advance_by(100ms);
   ASSERT_GT(list_owners(kPhysicsId).size(), kMaxWaitingFrameCount + 1);
   EXPECT_EQ(list_owners(kPhysicsId).back(), 0);
@@ -383,7 +383,7 @@ TEST_F(SavedFrameOwnerTest, WaitForAStoppedRunDoesNotDescribeTheRunThatHasItsPar
 
 TEST_F(SavedFrameOwnerTest, WaitingFramesOfOneRunLeaveExtentRequestsForAnother) {
   start_both_runs();
-  for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
+  for (std::uint32_t index = 0; index < kOwnerCount; ++index) {
     save_frames(index < 3 ? kPhysicsId : kCalibrationId, index, kOwnerSlotCount);
     // Each keeps one frame that its workers can release, so that none fails.
     const std::vector<FrameKey>& keys = get_receiver(index).frames;

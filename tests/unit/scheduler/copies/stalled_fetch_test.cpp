@@ -4,8 +4,6 @@
 namespace tfb {
 namespace {
 
-constexpr FrameKey kKey{kRunId, 0};
-
 // Receiver 0 fetches kKey again from the senders, and gets no byte.
 class StalledFetchTest : public testing::Test {
  protected:

@@ -12,14 +12,14 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::uint32_t kReceiverCount = 8;
+constexpr std::uint32_t kObservedReceiverCount = 8;
 
 // A cluster of one replica. The receivers below up_receiver_count_ report every 10 ms.
 class ConditionObserverTest : public testing::Test, ReplicaOutput {
  protected:
   ConditionObserverTest() {
     start_replica();
-    for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
+    for (std::uint32_t index = 0; index < kObservedReceiverCount; ++index) {
       send_message(RegisterReceiver{{std::to_string(index), {}, 2, 1024, 1}, index + 1});
     }
     advance_by(10s);
@@ -67,7 +67,7 @@ class ConditionObserverTest : public testing::Test, ReplicaOutput {
   }
 
   TimePoint now_{1h};
-  std::uint32_t up_receiver_count_ = kReceiverCount;
+  std::uint32_t up_receiver_count_ = kObservedReceiverCount;
   std::set<std::uint32_t> absent_indexes_;  // Of the receivers recorded as silent or disconnected.
   bool forwards_reports_ = false;           // As a follower would.
   std::uint32_t leader_path_count_ = 0;
@@ -102,7 +102,7 @@ TEST_F(ConditionObserverTest, ReceiversAreNotAbsentWhileTheFarmReconnects) {
   now_ += 7s;
   close_connection(2);
   // The last receiver reconnects after 5.6 s.
-  for (up_receiver_count_ = 1; up_receiver_count_ <= kReceiverCount; ++up_receiver_count_) {
+  for (up_receiver_count_ = 1; up_receiver_count_ <= kObservedReceiverCount; ++up_receiver_count_) {
     advance_by(800ms);
   }
   advance_by(5s);
@@ -112,7 +112,7 @@ TEST_F(ConditionObserverTest, ReceiversAreNotAbsentWhileTheFarmReconnects) {
 TEST_F(ConditionObserverTest, ReceiversAreNotAbsentWhileTheyReconnectToARestartedReplica) {
   up_receiver_count_ = 0;
   start_replica();
-  for (; up_receiver_count_ <= kReceiverCount; ++up_receiver_count_) advance_by(800ms);
+  for (; up_receiver_count_ <= kObservedReceiverCount; ++up_receiver_count_) advance_by(800ms);
   advance_by(5s);
   EXPECT_THAT(absent_indexes_, IsEmpty());
 }
@@ -123,14 +123,14 @@ TEST_F(ConditionObserverTest, ForwardedReportsAreALeaderPathFaultOnlyAfterTheRec
   advance_by(2s);
   EXPECT_EQ(leader_path_count_, 0U);
   advance_by(3s);
-  EXPECT_EQ(leader_path_count_, kReceiverCount);
+  EXPECT_EQ(leader_path_count_, kObservedReceiverCount);
 }
 
 TEST_F(ConditionObserverTest, ReceiverThatDoesNotReconnectIsAbsent) {
   now_ += 7s;
   --up_receiver_count_;
   advance_by(3300ms);
-  EXPECT_THAT(absent_indexes_, ElementsAre(kReceiverCount - 1));
+  EXPECT_THAT(absent_indexes_, ElementsAre(kObservedReceiverCount - 1));
 }
 
 TEST_F(ConditionObserverTest, ReceiverThatFailsAfterItsReconnectionIsAbsentAtOnce) {
@@ -138,7 +138,7 @@ TEST_F(ConditionObserverTest, ReceiverThatFailsAfterItsReconnectionIsAbsentAtOnc
   advance_by(100ms);
   close_connection(--up_receiver_count_);
   advance_by(300ms);
-  EXPECT_THAT(absent_indexes_, ElementsAre(kReceiverCount - 1));
+  EXPECT_THAT(absent_indexes_, ElementsAre(kObservedReceiverCount - 1));
 }
 
 TEST_F(ConditionObserverTest, OutageBeginsNoWaitForAReceiverThatWasAlreadyOverdue) {
@@ -150,7 +150,7 @@ TEST_F(ConditionObserverTest, OutageBeginsNoWaitForAReceiverThatWasAlreadyOverdu
   now_ += 1s;
   ASSERT_THAT(absent_indexes_, IsEmpty());
   advance_by(500ms);
-  EXPECT_THAT(absent_indexes_, ElementsAre(kReceiverCount - 1));
+  EXPECT_THAT(absent_indexes_, ElementsAre(kObservedReceiverCount - 1));
 }
 
 TEST_F(ConditionObserverTest, RepeatedStallsDoNotHideAnAbsentReceiver) {
@@ -159,7 +159,7 @@ TEST_F(ConditionObserverTest, RepeatedStallsDoNotHideAnAbsentReceiver) {
     now_ += 500ms;
     advance_by(400ms);
   }
-  EXPECT_THAT(absent_indexes_, ElementsAre(kReceiverCount - 1));
+  EXPECT_THAT(absent_indexes_, ElementsAre(kObservedReceiverCount - 1));
 }
 
 }  // namespace

@@ -12,8 +12,6 @@ namespace {
 using testing::IsEmpty;
 using Verdict = TakeoverGuard::Verdict;
 
-constexpr FrameKey kKey{kRunId, 0};
-
 // Three receivers of 10 Hz. The first has saved kKey.
 class SupervisionTest : public testing::Test {
  protected:

@@ -5,7 +5,6 @@ namespace tfb {
 namespace {
 
 constexpr ClusterUid kClusterUid{5};
-constexpr ReceiverId kOwner{0};
 constexpr ReceiverId kClaimant{1};
 
 // The log lacks the run of `claim_`.

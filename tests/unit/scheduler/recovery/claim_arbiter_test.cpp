@@ -11,7 +11,6 @@ namespace {
 
 using Coverage = ReleaseLookup::Coverage;
 
-constexpr FrameKey kKey{kRunId, 0};
 constexpr FrameKey kLostRunKey{kRunId + 1, 0};
 constexpr ReceiverId kOwnerId{0};  // Of the first frame that a ForkedLog saves.
 constexpr ReceiverId kClaimantId{3};

@@ -113,7 +113,7 @@ TEST_F(ConcurrentRunsTest, ScatteredDropsOfOneRunLeaveTheOutcomesOfAnother) {
   EXPECT_EQ(history.find_outcome({2, 10}), Outcome::kUnknown);
 }
 
-void commit_random_command(ForkedLog& log, FrameId frame_id, std::mt19937_64& random) {
+void commit_random_run_command(ForkedLog& log, FrameId frame_id, std::mt19937_64& random) {
   const ClusterState& state = log.state;
   const auto index =
       static_cast<PartitionIndex>(random() % std::min<std::size_t>(state.partitions.size() + 1, 3));
@@ -165,7 +165,7 @@ TEST(ConcurrentRuns, SummaryRestoresEveryPartitionAlsoAfterAnInterruption) {
     ForkedLog kept;
     for (std::uint64_t step = 0; step < 150; ++step) {
       if (step == seed % 300 / 2) kept = lost;
-      commit_random_command(lost, step / 4, random);
+      commit_random_run_command(lost, step / 4, random);
     }
     if (seed % 2 == 1) {
       std::vector<Command> commands = kept.plan_restoration({lost.summary});

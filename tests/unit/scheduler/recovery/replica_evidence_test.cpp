@@ -7,7 +7,7 @@
 namespace tfb {
 namespace {
 
-constexpr std::uint8_t kSenderCount = 3;
+constexpr std::uint8_t kEvidenceSenderCount = 3;
 constexpr std::uint64_t kToken = 1;
 
 // A cluster of one replica and one receiver.
@@ -15,12 +15,12 @@ class ReplicaEvidenceTest : public testing::Test, ReplicaOutput {
  protected:
   ReplicaEvidenceTest() {
     while (!replica_.is_leader()) advance_by(5ms);
-    for (std::uint8_t index = 0; index < kSenderCount; ++index) {
+    for (std::uint8_t index = 0; index < kEvidenceSenderCount; ++index) {
       send_message(RegisterSender{SenderId{index}, {std::to_string(index)}, kToken});
     }
     send_message(RegisterReceiver{{"receiver", {}, 2, 1024, 1}, kToken});
     advance_by(5ms);
-    up_sender_count_ = kSenderCount;
+    up_sender_count_ = kEvidenceSenderCount;
     advance_by(1s);
   }
 
@@ -135,7 +135,7 @@ TEST_F(ReplicaEvidenceTest, LeaderThatKeepsStallingCallsOnlyADeadSenderSilent) {
       up_sender_count_ = up_count;
       advance_by(3ms);
     }
-    EXPECT_EQ(silent_count_, kSenderCount - up_count);
+    EXPECT_EQ(silent_count_, kEvidenceSenderCount - up_count);
   }
 }
 

@@ -5,7 +5,6 @@ namespace {
 
 constexpr ReceiverId kFirst{0};
 constexpr ReceiverId kSecond{1};
-constexpr FrameKey kKey{kRunId, 0};
 
 class ClusterStateTest : public testing::Test {
  protected:

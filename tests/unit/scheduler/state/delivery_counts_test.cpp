@@ -4,8 +4,6 @@
 namespace tfb {
 namespace {
 
-constexpr FrameKey kKey{kRunId, 0};
-
 TEST(DeliveryCountsTest, CountsFollowAFrameUntilItLeavesAReceiverAsExhausted) {
   ClusterState state = make_running_cluster(1, {1, 1, 1});
   const auto try_apply = [&](const Command& command, TimePoint = {}) {

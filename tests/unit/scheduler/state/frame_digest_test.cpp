@@ -7,8 +7,6 @@
 namespace tfb {
 namespace {
 
-constexpr FrameKey kKey{kRunId, 0};
-constexpr ReceiverId kOwner{0};
 constexpr ReceiverId kPeer{1};
 constexpr FrameDigest kDigest{5};
 constexpr FrameDigest kOtherDigest{6};

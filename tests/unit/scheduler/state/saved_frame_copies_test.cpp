@@ -4,8 +4,6 @@
 namespace tfb {
 namespace {
 
-constexpr FrameKey kKey{kRunId, 0};
-
 // kKey is saved on receiver 0, of three.
 class SavedFrameCopiesTest : public LeaderTest {
  protected:

@@ -5,9 +5,6 @@
 namespace tfb {
 namespace {
 
-constexpr FrameKey kKey{kRunId, 0};
-constexpr ReceiverId kOwner{0};
-
 // The owner of a saved frame has restarted with an empty buffer, and fetches it again.
 class SavedFrameLossTest : public testing::Test {
  protected:
