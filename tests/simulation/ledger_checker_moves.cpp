@@ -88,6 +88,9 @@ void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool 
   if (frame.is_move_of_exhausted_frame) {
     frame.exhausted_indexes.insert(*frame.owner_index);
     frame.counted_deliveries = {};
+    // Exits on other receivers have exhausted it too, and none may count twice.
+    if (frame.crash_counts[*frame.owner_index] < ReceiverOptions{}.max_delivery_count)
+      frame.crash_counts.clear();
     frame.crash_counts.erase(*frame.owner_index);
   }
   require_property(frame.is_copy_destroyed || (frame.holder_count == 0 && !frame.is_reconstructed),

@@ -21,6 +21,7 @@ FrameDigest FrameCopy::compute_digest() const {
 
 void CopyChecker::record_run(const RunInfo& run) {
   sender_orders_.emplace(run.run_uid, cluster_.sender_order);
+  run_records_.push_back(run);
 }
 
 void CopyChecker::record_appended_sender(const ForkingSender& sender) {
@@ -41,17 +42,25 @@ void CopyChecker::record_assembly(const Host& receiver, const FrameCopy& copy) {
   built_copies_.emplace(copy.compute_digest(), copy);
 }
 
+// Every sender of the frame has sent its piece, and no readout was told of a drop.
 std::optional<FrameCopy> CopyChecker::find_sent_copy(const FrameSaved& save) const {
   for (const auto& [serial, frame] : frames) {
     if (frame.stamped_key.frame_id != save.key.frame_id) continue;
-    for (const auto& [run_uid, order] : sender_orders_) {
-      for (std::uint32_t mask = 1; mask < 1U << order.size(); ++mask) {
-        FrameCopy copy{save.key, run_uid};
-        for (std::size_t index = 0; index < order.size(); ++index) {
-          if ((mask >> index & 1U) != 0 && frame.sending_senders.contains(order[index]))
-            copy.pieces[static_cast<SenderId>(index)] = {order[index], serial};
-        }
-        if (!copy.pieces.empty() && copy.compute_digest() == save.frame_digest) return copy;
+    if (std::ranges::any_of(frame.outcomes, [](Outcome outcome) { return is_drop(outcome); }))
+      continue;
+    for (const RunInfo& run : run_records_) {
+      const SenderOrder& order = sender_orders_.at(run.run_uid);
+      const std::vector<SenderId>& sender_ids = run.get_senders(save.key.frame_id);
+      FrameCopy copy{save.key, run.run_uid};
+      for (const SenderId sender_id : sender_ids) {
+        const std::size_t index = to_integer(sender_id);
+        if (index < order.size() && frame.sending_senders.contains(order[index]))
+          copy.pieces[sender_id] = {order[index], serial};
+      }
+      if (!copy.pieces.empty() && copy.pieces.size() == sender_ids.size() &&
+          copy.pieces.size() == frame.sending_senders.size() &&
+          copy.compute_digest() == save.frame_digest) {
+        return copy;
       }
     }
   }

@@ -55,7 +55,7 @@ class CopyChecker {
  public:
   explicit CopyChecker(const ForkingCluster& cluster) : cluster_(cluster) {}
 
-  // Only its first record, which is its start, has an effect.
+  // Its first record, which is its start, fixes the order of its senders.
   void record_run(const RunInfo& run);
   // The active runs can include it.
   void record_appended_sender(const ForkingSender& sender);
@@ -86,6 +86,7 @@ class CopyChecker {
 
   const ForkingCluster& cluster_;
   std::map<RunUid, SenderOrder> sender_orders_;
+  std::vector<RunInfo> run_records_;
   std::map<FrameDigest, FrameCopy> built_copies_;
 };
 
