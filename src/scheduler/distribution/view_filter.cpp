@@ -87,8 +87,15 @@ ViewFilter::Receiver& ViewFilter::get_receiver(ReceiverId receiver_id) {
 
 bool ViewFilter::is_filtered(ReceiverId receiver_id) const {
   const ReceiverRecord& record = state_.get_receiver(receiver_id);
-  return farm_.get_estimates(record.partition_index).frame_rate_hz >= kMinViewFilterRateHz &&
-         record.is_in_service() && farm_.find_report(state_, receiver_id) != nullptr;
+  // The only source of a view can be up to replica_timeout late, and a slot is idle meanwhile.
+  const double idle_slot_count =
+      record.capacity_hz *
+      std::chrono::duration<double>(farm_.get_timing().replica_timeout).count();
+  const bool has_cheap_delay =
+      farm_.get_estimates(record.partition_index).frame_rate_hz >= kMinViewFilterRateHz &&
+      idle_slot_count <= kMaxIdleSlotFraction * record.profile.slot_count;
+  return (has_cheap_delay || has_frame_groups(record)) && record.is_in_service() &&
+         farm_.find_report(state_, receiver_id) != nullptr;
 }
 
 bool ViewFilter::has_frame_groups(const ReceiverRecord& record) const {

@@ -12,6 +12,8 @@ namespace tfb {
 // From this frame rate, the views and their acknowledgements would be a tenth of each replica's
 // packets. Below it, three copies of a view are worth the 30 ms that they save after a fault.
 inline constexpr double kMinViewFilterRateHz = 0.75 * kMinGroupingRateHz;
+// The share of its slots that late views may cost a receiver without frame groups.
+inline constexpr double kMaxIdleSlotFraction = 0.01;
 
 // Decides which changes of a view this replica withholds from a receiver at a high frame rate:
 // those that another replica sends, and the releases of frame groups, which the next view contains.

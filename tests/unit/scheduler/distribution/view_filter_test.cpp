@@ -119,6 +119,12 @@ TEST_F(ViewFilterTest, OneFollowerSendsEveryViewOfAShareThatIsTooSmallForGroups)
   EXPECT_THAT(send_report({}), ElementsAre(0, 2));
 }
 
+TEST_F(ViewFilterTest, EveryReplicaSendsEveryViewIfSlotsAreReusedWithinAViewsDelay) {
+  state_.receivers[0].capacity_hz = 200;
+  farm_.set_estimates({.frame_rate_hz = kMinViewFilterRateHz});
+  EXPECT_THAT(assign_frame(), ElementsAre(0, 1, 2));
+}
+
 TEST_F(ViewFilterTest, EveryReplicaSendsEveryViewAtALowRateOrDuringADrain) {
   state_.receivers[0].is_draining = true;
   EXPECT_THAT(change_view(/*is_release=*/true), ElementsAre(0, 1, 2));
