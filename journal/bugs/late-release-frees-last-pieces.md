@@ -10,4 +10,4 @@ are away. Both receivers then lose their copies. The senders return 29 s later, 
 **Fix:** None tried. The frame would be lost as well if the senders had been up. A sender could report that it still has a piece of a
 released frame, and keep it until the leader confirms the release.
 
-**Tests:** None: the seed depends on the scheduler's timing.
+**Tests:** `simulation_known_issue_late_release_of_last_pieces`, as an expected failure.

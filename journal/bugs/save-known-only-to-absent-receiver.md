@@ -32,4 +32,4 @@ has the same digest, so it is attached or deleted when it returns.
 may never return, and one held piece stops a ring. A sender lists at most 4,096 pieces, and only those whose attempt its journal has.
 
 **Tests:** `UnrecordedSaveTest`. The recovery profiles of the simulator accept such a save only if its digest is that of the sent pieces of
-one published frame. `SenderTest.KnownIssueSentPieceIsReleasedIfTheReceiverAndAnotherSenderAreAbsent` is the expected failure for the rest.
+all senders of one published frame, none of which has reported a drop. `SenderTest.KnownIssueSentPieceIsReleasedIfTheReceiverAndAnotherSenderAreAbsent` is the expected failure for the rest.

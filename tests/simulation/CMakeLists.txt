@@ -101,6 +101,8 @@ if(NOT TFB_SANITIZERS)
     set_tests_properties(simulation_known_issue_${name}
                          PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: ${symptom}")
   endfunction()
+  add_known_issue(late_release_of_last_pieces "last copy: sender-[0-9]+ releases its piece"
+                  --profile recovery-jobs --seed 9100327)
   add_known_issue(drop_in_a_concurrent_run "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"

@@ -175,8 +175,9 @@ LocalReplayResult replay_to_consumers(const LoadedRecording& recording,
   store.publish_runs({});  // An incomplete table ends no run, and has no sender names.
   LocalReplay replay(recording, store, options.timeout, is_interrupted);
   replay.deliver_frames(options);
-  // No frame may follow its run's end.
-  for (SlotIndex index = 0; index < kSlotCount; ++index) store.withdraw_slot(index);
+  // No frame may follow its run's end. One that a worker holds has preceded it.
+  for (SlotIndex index = 0; index < kSlotCount; ++index)
+    static_cast<void>(store.withdraw_slot(index));
   store.publish_runs({.is_complete = true});
   return replay.result;
 }

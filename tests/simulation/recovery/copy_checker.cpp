@@ -42,20 +42,20 @@ void CopyChecker::record_assembly(const Host& receiver, const FrameCopy& copy) {
   built_copies_.emplace(copy.compute_digest(), copy);
 }
 
-// Every sender of the frame has sent its piece, and no readout was told of a drop.
+// Every sender of the frame has sent its piece, and has told its readout of no drop.
 std::optional<FrameCopy> CopyChecker::find_sent_copy(const FrameSaved& save) const {
   for (const auto& [serial, frame] : frames) {
     if (frame.stamped_key.frame_id != save.key.frame_id) continue;
-    if (std::ranges::any_of(frame.outcomes, [](Outcome outcome) { return is_drop(outcome); }))
-      continue;
     for (const RunInfo& run : run_records_) {
       const SenderOrder& order = sender_orders_.at(run.run_uid);
       const std::vector<SenderId>& sender_ids = run.get_senders(save.key.frame_id);
       FrameCopy copy{save.key, run.run_uid};
       for (const SenderId sender_id : sender_ids) {
         const std::size_t index = to_integer(sender_id);
-        if (index < order.size() && frame.sending_senders.contains(order[index]))
+        if (index < order.size() && frame.sending_senders.contains(order[index]) &&
+            !frame.dropping_senders.contains(order[index])) {
           copy.pieces[sender_id] = {order[index], serial};
+        }
       }
       if (!copy.pieces.empty() && copy.pieces.size() == sender_ids.size() &&
           copy.pieces.size() == frame.sending_senders.size() &&
@@ -89,6 +89,7 @@ void CopyChecker::record_outcome(const ForkingSender& sender, FrameSerial serial
   cluster_.environment.write_trace(TraceLevel::kPieces, "{} reports {} for {} (serial {})",
                                    sender.get_name(), get_name(outcome), frame.stamped_key, serial);
   frame.outcomes.insert(outcome);
+  if (is_drop(outcome)) frame.dropping_senders.insert(&sender);
   if (outcome != Outcome::kSaved) return;
   require_property(
       frame.is_saved,

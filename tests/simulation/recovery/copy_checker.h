@@ -44,6 +44,7 @@ struct PublishedFrame {
   std::set<const ForkingSender*> confirming_senders;  // They have reported kSaved.
   std::vector<const ForkingSender*> senders;          // Of the saved frame.
   std::set<const ForkingSender*> sending_senders;     // They have had an attempt for it.
+  std::set<const ForkingSender*> dropping_senders;    // They have reported a drop.
   std::uint32_t delivery_count = 0;
   std::uint32_t unmarked_delivery_count = 0;
   bool is_quarantined = false;
