@@ -90,6 +90,19 @@ took 317 and 407 ms. Afterwards, no attempt took over 260 ms.
 One run with all changes but the fix for uplinks, on 33 other machines: p50 90, p99 216 and maximum 538 ms, without a violation. No retry stayed on its host, and no
 retried frame took over 300 ms. No host had a long episode, so this run does not show the gain in one.
 
+### What it costs
+
+Unused simulator seeds, without and with all changes. The same seeds fail in both versions of the first two rows; the others compare with an older commit.
+
+| Profile | Seeds | Failures | Mean maximum, ms | Mean drops |
+|---|---|---|---|---|
+| `real-size` | 200 | 1, 1 | 885, 886 | 8.8, 8.2 |
+| `overloaded` | 100 | 3, 3 | 1,565, 1,567 | 167, 166 |
+| `slow-hosts` | 24 | 0, 0 | | |
+| Default | 600 | 0, 0 | | |
+
+`silent_faults`, shortened to 48 s, had a maximum of 157 ms in one run. That frame's retry met the same cut rack, as 1 of 27 did.
+
 ## What failed
 
 - **A timeout from the mean lag instead of the longest,** so that one host cannot raise it for all. It is the only version that lowers the maximum behind a slow host.
