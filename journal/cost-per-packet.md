@@ -79,10 +79,19 @@ The largest symbol was the tree of open transfers, with 1.8% and its allocations
 
 ## What stands in the way
 
-**`production` misses its target.** With C and the receivers' changes, the quiet machine had 8.5 + 2.7 and 8.3 + 2.6 cores, alternately with 0.4.0's
-8.9 + 3.5 and 9.2 + 3.6. That is 0.88.
+`d844ac1` has these changes, the receivers' and most of the leader's. The runs include the scenarios' faults.
 
-**In `backlog_scans`, the leader is now the limit.** With its faults, the busy machine saved 94%, and every drop was `scheduler_unavailable`.
+| Scenario | 0.4.0 | `d844ac1` |
+|---|---|---|
+| `production` for 20 s, quiet machine, alternately: senders' and receivers' cores | 10.0 + 4.5; 9.8 + 4.2; 10.4 + 4.4 | 9.1 + 3.5; 9.2 + 3.4; 9.5 + 3.5 |
+| The same: p50 and maximum, ms | 227, 317; 227, 296; 231, 358 | 230, 295; 230, 333; 233, 314 |
+| `backlog_scans`, busy machine: saved | 69% | All, three times; maxima of 243 to 252 ms |
+| The same on the quiet machine | Not run | 90%, all, 87% |
+
+**`production` misses its target,** with 0.87 to 0.90 of 0.4.0, and its p50 is 2 to 3 ms longer. No packet was lost.
+
+**In `backlog_scans`, the leader is now the limit.** On the quiet machine it takes 0.96 to 1.01 core. The drops are `scheduler_unavailable`, except for 124 `missing_piece` in
+one run, which were not traced. The two senders take 5.5 to 6 cores there, against 2 on the busy machine. Contention for each sender's one emulated link is a suspect; that was not profiled.
 
 A sender's profile with C, on the quiet machine:
 
