@@ -43,7 +43,8 @@ Followers could take two thirds of the remaining 4.5%, and half of it while a re
 cannot be split when one of its senders turns out to be a repeat, superseded or excluded. So the followers would still forward the
 pieces, and the leader would have two paths.
 
-A frame's removal searched two trees. It now follows the index and a stored iterator.
+A frame's removal searched two trees. It now follows the index and a stored iterator. With that, and on a quieter machine, a piece took 11 to 15 ns
+instead of 30 to 34, and a removal 200 to 275 ns instead of 305 to 375.
 
 ## Repeats after a failover
 
@@ -69,3 +70,30 @@ A frame also appears in 17 slot reports: 9 while it is built, 3 until a view sho
 The median is the wire time of a group of 32 frames. Half of that would double the senders' writes and the leader's reports, so it stays. The slowest frame
 paid it twice. A group of retries now has a quarter of the wire time, so the frames of a failed group go to four receivers. Saves refill the budget of retries
 at a quarter of their rate, which bounds the cost at twice the groups. While attempts queue, retries keep whole groups.
+
+## Runs
+
+*Before* is 180ce726. *Alone* has this work and the limiter, and *all* also the other changes to the leader and the transport of that hour. These are single runs,
+and the other load varied so much that only large differences count. Runs under 70 s have the same faults, earlier.
+
+| Shape, duration | Version | Saved | p50 / maximum, ms | Leader: cores, waits |
+|---|---|---|---|---|
+| 128 x 128 on links, 16 s | Before | All | 290 / 598 | 0.64, 0.16 |
+| | The first limiter | 85% | 475 / 1,262 | 0.75, 0.12 |
+| | The final limiter and the tracker, without the fix of the forwarding | 94% | 554 / 1,412 | 0.80, 0.20 |
+| | Alone | All | 305 / 468 | 0.69, 0.16 |
+| The same, 70 s | All | All | 253 / 395 | 0.47, 0.11 |
+| | Before | 74% | 706 / 2,029 | 0.56, 0.33 |
+| | All; the checker was stopped for time | All | The latest save at 413 | 0.44, 0.16 |
+| The same on 12 CPUs, 9 s, one leader kill | Before; all | All; all | 291 / 512; 259 / 325 | |
+| 256 x 256, 16 s | All | 54% | 1,293 / 3,759 | 0.50, 0.50 |
+| | Before; all | All; all | 48 / 171; 45 / 138 | 0.46, 0.23; 0.40, 0.06 |
+| 24 x 600 at 45 kHz, 12 s | Before; alone | 46%; 52% | Alone: 293 / 1,057 | 0.78, 0.12; 0.83, 0.13 |
+
+No run of 70 s had an election without a fault.
+
+## What stands in the way
+
+- **A starved machine.** In the failed run of 256 x 256, all three replicas waited for a CPU half of their time. Outcomes came after 2 s, and half of the drops had
+  a wrong attribution. No earlier version was run under that load. A leader with under 0.6 core holds no frames, since its statuses would cost the same.
+- **The reports.** Progress reports take three times what the pieces still take. One entry for a whole group would remove most of that.
