@@ -76,7 +76,8 @@ void time_replay(const std::filesystem::path& path, const std::filesystem::path&
   std::optional<LoadedRecording> recording;
   print_duration("replay_load", [&] { recording.emplace(std::vector{path.string()}); });
   auto replay = std::async(std::launch::async, [&] {
-    return replay_to_consumers(*recording, {.frame_count = 3, .timeout = 60s}, directory);
+    return replay_to_consumers(*recording, {.frame_count = 3, .timeout = 60s}, directory,
+                               [] { return false; });
   });
   FrameConsumer consumer(directory);
   AcquiredFrame first = consumer.acquire_frame(60s).value();
