@@ -12,6 +12,7 @@ from tfb_cluster.manifest import Manifest, OutputDirectory
 _OUTPUT_PATTERNS = (
     *("scenario.toml", "cluster.toml", "manifest.json", "records", "logs", "ledger.jsonl*"),
     *("status.json", "events.json", "diagnose*.json", "run_report_*.json", "summary.*"),
+    "drop_samples.jsonl",
     *("summary_*.zip*", "report.json", "report.html", "report_[0-9]*.html"),
 )
 

@@ -132,6 +132,7 @@ def test_output_directory_is_reused_but_foreign_files_are_kept(tmp_path):
     assert run_launcher(*arguments).returncode == 2
     (tmp_path / "cluster.toml").rename(tmp_path / "foreign.toml")
     assert run_launcher(*arguments).returncode == 0
+    (tmp_path / "drop_samples.jsonl").write_text("of the earlier run\n")
     assert run_launcher(*arguments, "--keep-records").returncode == 0
     assert (tmp_path / "foreign.toml").read_text() == "foreign"
     assert (tmp_path / "records" / "readout-0.record").exists()
