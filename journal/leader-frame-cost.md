@@ -5,7 +5,7 @@ about 30 µs a frame and each follower 12. The kernel had under a tenth of the l
 
 **Limit.** A frame has about 1.2 KB in the leader: two records, an attempt, a tracked frame and a slot report. With 30,000 frames in flight, none of that stays
 in a core's cache between two visits. About 70 cache lines at 20 ns in sequence, and seven reports for a group of 25 at 5 µs, make about 3 µs. No drop needs
-20 µs in the steady state, and about 15 to drain a failover's backlog. **That is not reached:** the leader now takes about 20 µs.
+20 µs in the steady state, and about 15 to drain a failover's backlog. **That is not reached on every host:** the leader now takes 15 to 17 µs on one machine, and 20 on another.
 
 ## Changes
 
@@ -30,6 +30,14 @@ On a quiet 32-core AMD EPYC, alternately, with all of these and the [new limiter
 
 The first run without prefetches waited 142 s for its host, and the others 9 to 39 s. Skipping the search of an attempt's senders while none was silent
 removes a function with 1% of the samples; it was not timed by itself.
+
+The final version on the Xeon, with other work beside it:
+
+| `leader_links` | Saved | Leader; a follower, cores |
+|---|---|---|
+| 12 s with both faults | All; the maximum latency was 258 ms | 0.68; 0.36 |
+| The whole scenario, two runs | 95%; all, but the checker was stopped before its verdict | 0.76; 0.41, and 0.68; 0.37 |
+| 7 s at 90 kHz, with links and workers of twice the speed | 71%, or 64 kHz | 0.93; 0.47 |
 
 The stored format, the order of the frames and the checksums are unchanged: a `FrameMap` has the encoding of a `std::map`.
 
@@ -59,7 +67,7 @@ A trace of one receiver shows two or three progress reports for a group, one of 
 end together, but each is forecast as if it came in order, so the first one's forecast causes a report every 20 ms. A forecast for the group would halve those
 reports, and delay the detection of a silent receiver.
 
-At 90 kHz the followers are a limit too, with 13 µs a frame. The data nodes and emulators take 18 cores at 45 kHz, so one such machine cannot offer twice that.
+On the EPYC, the followers are a limit at 90 kHz too, with 13 µs a frame. Its data nodes and emulators take 18 cores at 45 kHz, so one such machine cannot offer twice that.
 
 ## Held frames
 
