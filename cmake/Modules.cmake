@@ -16,7 +16,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
 if(CMAKE_UNITY_BUILD)
-  add_compile_options(-Wno-subobject-linkage)  # GCC takes the included source files for headers.
+  # GCC takes the included source files for headers.
+  add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-Wno-subobject-linkage>)
 endif()
 if(TFB_SANITIZERS)
   # -Og halves the build time of -O2.

@@ -11,6 +11,7 @@ foreach(path IN LISTS asset_files)
   string(APPEND source "if (name == \"${name}\") return R\"asset(${content})asset\";\n")
 endforeach()
 set(source_file ${CMAKE_CURRENT_BINARY_DIR}/assets.cpp)
+set_source_files_properties(${source_file} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # Not linted.
 file(WRITE ${source_file}.new "${source}return {};\n}\n")
 file(COPY_FILE ${source_file}.new ${source_file} ONLY_IF_DIFFERENT)
 target_sources(tfb_api PRIVATE ${source_file})

@@ -14,19 +14,19 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr TimePoint kStart(1s);
+constexpr TimePoint kGrantStart(1s);
 
 TEST(FrameAssemblyTest, KeepsTheOffsetOfAResentPieceAndCountsItsBytesOnce) {
   FrameAssembly frame({.frame_bytes = 192, .senders = {SenderId{2}, SenderId{5}}});
   EXPECT_FALSE(frame.is_missing(SenderId{3}));
   EXPECT_FALSE(frame.is_missing(SenderId{6}));
   EXPECT_EQ(frame.allocate_piece(SenderId{5}, 65), 0);
-  frame.record_progress(SenderId{5}, 40, kStart);
+  frame.record_progress(SenderId{5}, 40, kGrantStart);
   EXPECT_EQ(frame.allocate_piece(SenderId{2}, 65), std::nullopt);
   EXPECT_EQ(frame.allocate_piece(SenderId{2}, 64), 128);
   EXPECT_EQ(frame.allocate_piece(SenderId{5}, 66), std::nullopt);
   EXPECT_EQ(frame.allocate_piece(SenderId{5}, 65), 0);
-  frame.record_progress(SenderId{5}, 30, kStart);
+  frame.record_progress(SenderId{5}, 30, kGrantStart);
   EXPECT_EQ(frame.get_received_bytes(), 30);
   frame.complete_piece(SenderId{5}, 7);
   EXPECT_THAT(frame.get_missing_senders(), ElementsAre(SenderId{2}));
@@ -93,7 +93,7 @@ class GrantSchedulerTest : public testing::Test {
     return senders;
   }
 
-  TimePoint now_ = kStart;
+  TimePoint now_ = kGrantStart;
   std::deque<FrameAssembly> frames_;
   GrantScheduler scheduler_{kLink};
 };
