@@ -1,6 +1,7 @@
 #include "scheduler/distribution/view_filter.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster_fixture.h"
 
@@ -123,6 +124,13 @@ TEST_F(ViewFilterTest, EveryReplicaSendsEveryViewIfSlotsAreReusedWithinAViewsDel
   state_.receivers[0].capacity_hz = 200;
   farm_.set_estimates({.frame_rate_hz = kMinViewFilterRateHz});
   EXPECT_THAT(assign_frame(), ElementsAre(0, 1, 2));
+}
+
+// All 8 slots are reused within 20 ms, so a source that is 25 ms late idles them.
+TEST_F(ViewFilterTest, KnownIssueOneFollowerSendsTheViewsOfShortSlotsWithFrameGroups) {
+  state_.receivers[0].capacity_hz = 400;
+  const std::size_t source_count = assign_frame().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(source_count, 1), "source_count");
 }
 
 TEST_F(ViewFilterTest, EveryReplicaSendsEveryViewAtALowRateOrDuringADrain) {
