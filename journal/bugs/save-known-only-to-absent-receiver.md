@@ -12,7 +12,7 @@
 3. It was saved, and the receiver is destroyed before a delivery.
 
 The restoration chose the answer that loses the frame in 3. The first analysis called that unavoidable, because a delivery is the second
-one in 2. But a marked redelivery is within the promises, and a loss is not.
+one in 2. But the guarantees allow a second delivery of such a frame, and a loss is worse.
 
 **Fix:** Before it plans, the leader asks each sender for the pieces of open attempts that it has sent completely and still holds, with
 their checksums. If every sender of a frame has one, no readout has been told of a drop, and the pieces are a whole copy. The leader
@@ -27,6 +27,10 @@ has the same digest, so it is attached or deleted when it returns.
 
 **Cost:** One more round trip in a restoration that has frames in transfer. A connected sender that does not answer delays it by up to
 3 s after a forced recovery, and by 0.5 s otherwise. Frames that were sent but not saved are now delivered, marked; they were `unknown`.
+
+The second delivery can be unmarked, as an independent tester, a model, showed in 3 of 3 runs. A receiver that is only cut off keeps its
+offer, so its worker can get the frame without a mark after the marked delivery elsewhere. Before the fix, that frame was delivered once,
+but was lost if the receiver was destroyed (3 of 3). A frame whose save the senders know already had this unmarked delivery.
 
 **Still open:** If one of the frame's senders is absent too, the others release their pieces as `unknown`. They cannot wait: the absent one
 may never return, and one held piece stops a ring. A sender lists at most 4,096 pieces, and only those whose attempt its journal has.

@@ -1,0 +1,13 @@
+# Open: slow links of most receivers drop frames that the others could take
+
+**Found by.** An independent tester, a model.
+
+**Symptom.** The links of 24 of 32 receivers are throttled to 0.3 Mbit/s, or 1.1 s for a frame. The other 8 can carry all 83 Hz. Yet 7 of 8
+runs dropped 0.5 to 54% of the frames, typically 35% and mostly as `no_bandwidth`. `status` and `diagnose` named the 8 healthy receivers.
+Before the work on speed, 6 of 8 runs dropped 8 to 68%. The control run passes.
+
+**Cause.** Not confirmed. The admission controller probably takes the slow attempts for a limit of the whole farm, and sheds frames.
+
+**Fix.** None yet.
+
+**Tests.** None.
