@@ -13,6 +13,7 @@ committed `frame_saved` records and a drain. No frame was lost.
 its membership earlier, or neither. Both follow from the log and the peers' statuses, so the stored format is unchanged. A recovery that
 continues another still replaces it. Of two that do not know of each other, a present majority wins. One that has had a majority waits beside
 a later one that has not, until either has a present majority. The clocks decide only the other cases.
+A majority that has just returned [yields to a later recovery that serves](returning-majority-ends-serving-replica.md).
 
 **Rejected.** To let a former majority win at once. If that majority is lost and an operator forces the third replica, one returning member
 would end the cluster that has replaced it.

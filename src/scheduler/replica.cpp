@@ -381,7 +381,9 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                    }
                    if (!farm_.record_status(status, now_)) return;
                    if (is_direct) committed_.get_stream().record_status(status, now_);
-                   if (leader_) leader_->handle_sender_status(status, now_);
+                   if (!leader_) return;
+                   consensus_.record_sender_service();
+                   leader_->handle_sender_status(status, now_);
                  },
                  [&](const HandoverReport& handover) {
                    if (leader_) leader_->handle_handover(handover, now_);

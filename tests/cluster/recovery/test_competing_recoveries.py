@@ -28,3 +28,35 @@ def test_abandoned_recovery_with_a_later_time_ends_no_serving_replica(operator_c
     )
     assert exited_names == [abandoned], log_file.read_text()
     cluster.wait_for_status(lambda status: status["receivers"]["draining"] == 1)
+
+
+def test_returning_majority_of_an_earlier_recovery_ends_no_serving_replica(operator_cluster):
+    cluster = operator_cluster
+    serving, *returning = SCHEDULERS
+    for name in SCHEDULERS:
+        cluster.nodes[name].send_signal(signal.SIGSTOP)
+    for name in SCHEDULERS:
+        cluster.kill_node(name, wipes_disk=name == returning[1])
+    cluster.run_json("replica", "recover", "--force", "--name", returning[0])
+    for name in returning:
+        cluster.start_node(name)
+    cluster.wait_for_status(
+        lambda status: sum(replica["role"] == "follower" for replica in status["replicas"]) == 1
+    )
+    for name in returning:
+        cluster.kill_node(name)
+    cluster.run_json("replica", "recover", "--force", "--name", serving)
+    cluster.start_node(serving)
+    cluster.run_json("drain", RECEIVERS[0], "--timeout", 30)
+    cluster.run_json("run", "start", "--run-id", 1, "--wait", "--timeout", 30)
+
+    for name in returning:
+        cluster.start_node(name)
+    wait_until(
+        lambda: (
+            cluster.nodes[serving].poll() is not None
+            or all(cluster.nodes[name].poll() is not None for name in returning)
+        )
+    )
+    assert cluster.nodes[serving].poll() is None
+    cluster.wait_for_status(lambda status: status["receivers"]["draining"] == 1)

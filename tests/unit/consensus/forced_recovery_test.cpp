@@ -134,6 +134,54 @@ TEST_F(CompetingRecoveryTest, RecoveryThatHasLostItsMajorityYieldsToItsReplaceme
   expect_exit(0);
 }
 
+class ServingRecoveryTest : public CompetingRecoveryTest {
+ protected:
+  void start_serving_replica(ReplicaIndex index) {
+    get_replica(index).start_process();
+    cluster_.run_for(100ms);
+    ASSERT_TRUE(get_replica(index).consensus->is_leader());
+    get_replica(index).consensus->record_sender_service();
+  }
+
+  void cut_links_of_replica(ReplicaIndex index) {
+    for (ReplicaIndex peer = 0; peer < 3; ++peer) {
+      if (peer == index) continue;
+      cluster_.set_link_cut(peer, index, true);
+      cluster_.set_link_cut(index, peer, true);
+    }
+    cluster_.run_for(10ms);  // Delivers the messages that were sent before the cut.
+  }
+};
+
+TEST_F(ServingRecoveryTest, ReturningMajorityYieldsToALaterRecoveryThatServesSenders) {
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).stop_process();
+  start_serving_replica(2);
+  cut_links_of_replica(2);
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).start_process();
+  cluster_.run_for(500ms);
+  cluster_.set_link_cut(0, 2, false);
+  cluster_.set_link_cut(1, 2, false);
+  EXPECT_NO_THROW(cluster_.run_for(500ms));
+  cluster_.heal_links();
+  expect_exit(0);
+}
+
+TEST_F(ServingRecoveryTest, MajorityThatServesSendersOutlastsALaterRecoveryThatDoesToo) {
+  get_replica(0).consensus->record_sender_service();
+  cluster_.run_for(100ms);
+  cut_links_of_replica(2);
+  start_serving_replica(2);
+  // Replica 0 learns of its former process's service from replica 1.
+  get_replica(0).stop_process();
+  get_replica(0).start_process();
+  cluster_.run_for(500ms);
+  cluster_.set_link_cut(2, 0, false);
+  cluster_.set_link_cut(2, 1, false);
+  EXPECT_NO_THROW(cluster_.run_for(500ms));
+  cluster_.heal_links();
+  expect_exit(2);
+}
+
 // Both lead the same term, which the simulated cluster does not allow, so the test drives them.
 TEST_F(RepeatedRecoveryTest, OfTwoReplicasThatAreForcedFromEqualLogsOneExits) {
   stop_cluster();

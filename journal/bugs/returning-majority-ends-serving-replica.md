@@ -1,0 +1,27 @@
+# The returning majority of an earlier forced recovery ended the serving replica
+
+**Found by.** An independent tester, a model, as a regression from [the order by majorities](clock-selects-abandoned-recovery.md).
+
+**Symptom.** One replica was forced, a second joined it, and both went down. The third was forced and served under load. When the two
+returned with their disks, the serving replica exited (28 of 28 runs), and a confirmed drain was undone. No frame was lost.
+
+**Cause.** `is_replaced` preferred a present majority to any recovery without one. It could not tell an abandoned recovery from one that
+had replaced that majority.
+
+**Fix.** Each status says whether a leader of its recovery has accepted a sender's status. The replicas of that recovery copy the flag from
+each other and keep it in memory only, so it survives elections and single restarts, but not a stop of all of them. A later recovery with the
+flag replaces an earlier one without it. All other cases keep their order, so a majority that serves still outlasts an abandoned recovery.
+
+| Rejected | Why |
+|---|---|
+| Store the flag | The returning majority has served too, before it stopped. |
+| Whether a leader serves at this instant | An abandoned recovery could end a serving majority during an election. |
+| Let the flag also protect an earlier recovery | Of replicas that are forced together, the fastest would serve instead of the last. |
+
+**Cost.** One field in the replicas' status. An abandoned recovery with a later time that is started while the whole majority is stopped, and
+serves the senders, replaces that majority: the replicas see the same as in the symptom.
+
+**Still open.** If both recoveries have the flag, the majority wins. That is so if it was only paused or cut off, or if it serves senders
+before it reaches the later replica. Both then have committed records, and one history is lost.
+
+**Tests.** `ServingRecoveryTest`, and `test_returning_majority_of_an_earlier_recovery_ends_no_serving_replica`.
