@@ -266,9 +266,17 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     earliest = on_busy_host;
   if (earliest) earliest = choose_oldest_failure(*earliest, frame_bytes, preference, now);
   if (earliest) return take_turn(*earliest, frame_bytes, now);
-  if (!fastest) fastest = passed;
+  if (!fastest || (passed && is_timely(*passed, frame_bytes, preference, now))) fastest = passed;
   if (fastest) reserve_link(fastest->receiver_id, frame_bytes, now);
   return fastest;
+}
+
+// A crowded host only delays a frame, so its receiver is better than one whose link is too slow.
+bool TurnQueue::is_timely(const Choice& passed, std::uint64_t frame_bytes,
+                          const Preference& preference, TimePoint now) const {
+  const ReceiverId id = passed.receiver_id;
+  return host_links_.is_crowded(id, now) && !is_crowded(id, preference, now) &&
+         predict_duration(id, frame_bytes, preference.overhead) <= preference.max_duration;
 }
 
 // A full uplink forfeits the turn, but not all those that a crowded host has collected.

@@ -124,6 +124,8 @@ class TurnQueue {
                                        TimePoint now);
   std::optional<Choice> choose_urgent(std::uint64_t frame_bytes, const Preference& preference,
                                       TimePoint now);
+  bool is_timely(const Choice& passed, std::uint64_t frame_bytes, const Preference& preference,
+                 TimePoint now) const;
   bool is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference,
                    TimePoint now) const;
   bool is_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now);

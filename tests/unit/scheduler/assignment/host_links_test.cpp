@@ -127,6 +127,19 @@ TEST_F(SlowHostTest, ItsTurnsWaitWhileItHasTooManyAttemptsAndAreNotForfeited) {
   EXPECT_EQ(count_slow_host_frames(3 * kReceiverCount), 3 * kReceiverCount / kHostCount);
 }
 
+TEST_F(SlowHostTest, ItsReceiversAreChosenIfAllOtherLinksAreTooSlow) {
+  ASSERT_EQ(count_slow_host_frames(2 * kHostCount), 2);
+  for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
+    const ReceiverId id{index};
+    ReceiverReport report{id, state_.receivers[index].incarnation, 2, kSlotCount};
+    report.link_bytes_per_s = is_on_slow_host(id) ? 1'000'000 : 100;
+    farm_.record_report(report, true, now_);
+    turns_.update_receiver(id, now_);
+  }
+  const auto choice = turns_.choose_receiver(1000, {.max_duration = 1s}, now_);
+  EXPECT_TRUE(is_on_slow_host(choice.value().receiver_id));
+}
+
 TEST_F(SlowHostTest, AnAttemptThatHasTimedOutStillCountsForAWhile) {
   ASSERT_EQ(count_slow_host_frames(1), 1);
   revoke_attempt(RevocationCause::kMissingSenders);
