@@ -120,6 +120,77 @@ Its connections were not complete 45 s after the launch.
 **Wrong measurement:** raw TCP first built only 77% of the frames. That try allowed 30 s for its connections, and the valid one 60. A try at 2 kHz had the same defect,
 so we know only that the limit is at least 1 kHz; the tunnels' load puts it below 1.6.
 
+## Separate machines, after the speed work
+
+Question: are the p99 and the maximum at 240 x 1,400 half of 0.4.0's, and does 600 x 3,000 hold? **Both were missed.**
+
+`e09b1904` ("new") alternated with 0.4.0. We started 58 machines, and left out the seven with most steal under a raw TCP load. Steal then moved: after the first runs, two sender
+hosts lost 2.7 of their 4 cores, and neither release could start the wide shape. We left those two out from run 4 on. Others took their place, so **steal differs more between the runs than the releases do.**
+
+### 240 x 1,400
+
+No run dropped or lost a frame.
+
+| Run | Release | Most stolen cores | p50 / p90 / p99 / last, ms | Revocations | Retries on the same host | Balance violations | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 1.2, a sender host | 65 / 110 / 316 / 1,084 | 341 | 6 | 13 | A receiver host's queue, for 9 s |
+| 2 | New | 2.7 and 2.6, sender hosts | 197 / 324 / 511 / 751 | 190 | 0 | 10 | Retries, and slow sender hosts |
+| 3 | 0.4.0 | 2.8 and 2.7, the same | 208 / 397 / 880 / 1,126 | 78 | 4 | 0 | The backlog of the sender's restart, on a slow sender host |
+| 4 | New | 1.8, a replica's host | 153 / 259 / 956 / 1,421 | 136 | 0 | 0 | A sender host's paths took up to 0.5 s, for 3 s |
+| 5 | 0.4.0 | 2.2, a sender host | 102 / 148 / 212 / 564 | 112 | 1 | 0 | The sender's restart |
+| 6 | New | 2.4, a replica's host; 2.1, a sender host | 175 / 279 / 507 / 967 | 98 | 0 | 0 | Retries during the leader's pause |
+
+The medians of the three runs are 511 against 316 ms for the p99, and 967 against 1,084 for the maximum. Only runs 2 and 3 had like conditions, and there the ratios are 0.58 and 0.67.
+In run 2, the three balance violations that we looked at were on the host with most revocations. Run 3 had none, so deferring a slow host's turns may cost balance; one run does not show that.
+An earlier run with only part of the work, on other machines, had 90 / 133 / 216 / 538 ms and passed.
+
+| Runs 2 and 3, ms: p50 / p90 / p99 / last | New | 0.4.0 | Limit at p50 / p99 |
+|---|---|---|---|
+| First piece to first assignment | 61 / 99 / 158 / 257 | 68 / 153 / 387 / 867 | 7 / 20 |
+| Revoked attempts | 0 / 0 / 0 / 369 | 0 / 0 / 0 / 519 | 0 |
+| Last assignment to save | 93 / 189 / 362 / 531 | 95 / 212 / 384 / 804 | 12 / 38 |
+| Save to outcome | 34 / 58 / 103 / 381 | 34 / 64 / 126 / 225 | 3 / 15 |
+
+Those limits are of the earlier machines. Here a message took 2 ms at the median and 45 at p99, and each phase waits for the slowest of 16 sender hosts.
+
+| Runs 2 and 3: new, 0.4.0 | Sender | Receiver | Replica | Readout emulator |
+|---|---|---|---|---|
+| Computing, % | 0.8, 0.9 | 0.05, 0.05 | 17, 15 | 0.6, 0.6 |
+| In the kernel, % | 1.0, 1.0 | 0.11, 0.12 | 15, 15 | 0.8, 0.8 |
+| Waiting for a CPU, % | 5.1, 5.5 | 0.25, 0.22 | 8, 7 | 7.3, 7.4 |
+| Asleep, % | 93, 93 | 99.6, 99.6 | 60, 63 | 91, 91 |
+| Per piece: CPU time, us | 51, 52 | 26, 27 | 11, 10 | 39, 38 |
+| Wake-ups | 0.25, 0.27 | 0.20, 0.22 | 0.06, 0.06 | 0.95, 0.95 |
+
+The work per piece on unlimited links has not changed. (The receivers' figures of run 3 are scaled from 13 of their 14 hosts.)
+
+### 600 x 3,000
+
+| Run | Release | Hosts with nodes | Most stolen cores | Saved | p50 / maximum, ms | Elections (1 planned) |
+|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 48 | 1.1 | 52% | 901 / 2,304 | 14 |
+| 2 | New | 48 | 2.5 and 2.5 | None: the run did not start | | 1 |
+| 3 | 0.4.0 | 48 | 2.4 and 2.4 | None: the same | | 1 |
+| 4 | New | 46 | 2.2, a replica's host | 40% | 995 / 2,830 | 16 |
+| 5 | 0.4.0 | 46 | 1.7 | 41% | 914 / 2,457 | 7 |
+| 6 | New | 46 | 2.1 and 1.9 | None: the run did not start | | 1 |
+
+An earlier run with only part of the work, on other machines, saved 28% beside two hosts with 2.5 stolen cores. No run lost a saved frame.
+
+Raw TCP did not hold the shape on these machines either. After run 6, with all connections complete, it built 80% of the frames at 1 kHz, with a median of 2 s, and 93% at 700 Hz,
+with a p99 of 3.7 s. Two earlier tries at 1 kHz built 97% and 37%, without that check of the connections. It has no deadline, so its 650 to 800 frames per second overstate the limit, and we did not find
+the rate that it holds. The 400 of tfb are 50 to 60% of them.
+
+### What stands in the way
+
+- **The slowest sender host.** Every frame needs it, and no assignment avoids it. With 2.7 of its 4 cores stolen, the median tripled in both releases. In the earlier runs, the readout
+  emulators made 1.0 of a sender host's 1.3 wake-ups per piece, so fewer wake-ups in the sender can gain little there.
+- **Packets.** The wide shape sent 3.1 packets per saved piece in run 4, and 2.9 and 3.1 with 0.4.0, against 2 for raw TCP. Only several pieces in one write would go below 2, and this shape has no frame groups.
+- **The connections at the start.** Three runs had not started 135 s after their launch. In the two whose errors we read, most receivers could not reach a starved host's senders.
+  The p99 of the one-way delay was over 10 s while no frame was sent, so the dials probably kept the queues full by themselves. Raw TCP, which dials one connection at a time
+  for each sender, was connected within 62 s right after run 6. The dials to a slow host need a limit across receivers.
+- **The fault.** The scenario keeps a sender down for 320 ms, so no maximum can be half of the 564 and 623 ms of 0.4.0's best runs.
+
 ## What stands in the way for 9 MB pieces
 
 `./dev bench real-farm` (16 x 40 at 100 Hz, 14.4 GB/s) under `perf`, one run of 8 s each, with compilers on the other cores. No frame was lost.
