@@ -164,6 +164,16 @@ Those limits are of the earlier machines. Here a message took 2 ms at the median
 
 The work per piece on unlimited links has not changed. (The receivers' figures of run 3 are scaled from 13 of their 14 hosts.)
 
+The new source's medians were higher in two of three pairs, which could have been a regression. Shorter runs see more similar steal, so we alternated four of 28 s on the machines of runs 4 to 6.
+They have the leader's pause and no other fault. All passed, and they show no regression: the ratios are 0.86 and 0.55 for the p99, and 0.89 and 0.55 for the maximum.
+
+| In order | Most stolen cores | p50 / p90 / p99 / last, ms | Revocations | Retries on the same host |
+|---|---|---|---|---|
+| 0.4.0 | 1.8 | 180 / 327 / 478 / 608 | 25 | 0 |
+| New | 2.0 | 130 / 239 / 410 / 542 | 44 | 0 |
+| 0.4.0 | 2.0 | 202 / 409 / 720 / 967 | 53 | 7 |
+| New | 1.8 | 147 / 225 / 393 / 529 | 12 | 0 |
+
 ### 600 x 3,000
 
 | Run | Release | Hosts with nodes | Most stolen cores | Saved | p50 / maximum, ms | Elections (1 planned) |
