@@ -34,6 +34,9 @@ each instantiates the same fixtures and containers. These times are from a machi
 | Unity builds, in batches of eight | 73 CPU minutes, with three batches that failed. Chosen for the tests and for all builds but the release's, which still shows that each file compiles alone |
 | clang-tidy on those batches | 143 runs instead of 716. Chosen. Naming errors and uses after a move that we planted in a library, an emulator and a test were all reported |
 
+In a cold run beside other builds, the build with AddressSanitizer then took 265 s, the release build 354 s and the lint 427 s; each had one failing batch or file.
+A whole cold run on an idle machine is not measured.
+
 It took about twenty renamed file-local names. A new collision is a compile error, but only once both files are in one batch.
 
 ## The quick tests
