@@ -57,7 +57,8 @@ struct ViewTimestamp {
   static constexpr bool kIsPositional = true;
 
   ReplicaIndex replica_index = 0;
-  std::uint16_t value = 0;  // Opaque to the receiver.
+  std::uint16_t value = 0;     // Opaque to the receiver.
+  bool has_slow_path = false;  // That replica's views are too late to be the receiver's only ones.
 };
 
 struct ViewEcho {

@@ -334,7 +334,7 @@ void Replica::handle_registration(const Registration& registration,
   }
 }
 
-void Replica::time_echoes(NodeReport& report) {
+void Replica::time_echoes(NodeReport& report, ConnectionId connection) {
   QueueMonitor& queues = farm_.get_queues();
   const auto get_send_time = [&](std::uint16_t timestamp) {
     return now_ - BatchPacer::get_timestamp_age(timestamp, now_);
@@ -346,7 +346,9 @@ void Replica::time_echoes(NodeReport& report) {
     for (const auto& [timestamp, answer_delay] : own->view_echoes) {
       if (timestamp.replica_index == options_.consensus.replica_index && answer_delay >= 0us &&
           answer_delay <= to_microseconds(get_timing().frame_deadline)) {
-        queues.time_view_echo(*own, get_send_time(timestamp.value), answer_delay, now_);
+        const TimePoint send_time = get_send_time(timestamp.value);
+        queues.time_view_echo(*own, send_time, answer_delay, now_);
+        committed_.get_views().record_round_trip(connection, now_ - send_time - answer_delay);
       }
     }
   }
@@ -357,7 +359,7 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
   if (!has_valid_ids(report)) return false;
   auto* const own_report = std::get_if<ReceiverReport>(&report);
   if (own_report != nullptr && !unpack_sender_lists(own_report->slots)) return false;
-  if (is_direct) time_echoes(report);
+  if (is_direct) time_echoes(report, *connection);
   bool is_stored = false;
   update_term();
   const auto get_latest_state = [&]() -> const ClusterState& {

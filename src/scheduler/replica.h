@@ -91,7 +91,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void handle_registration(const Registration& registration,
                            std::optional<ConnectionId> connection);
   void answer_handover(ConnectionId connection, const HandoverReport& report);
-  void time_echoes(NodeReport& report);
+  void time_echoes(NodeReport& report, ConnectionId connection);
   void serve_nodes();
   // Nodes take position 0 for the absence of an answer.
   bool has_current_state() const {

@@ -6,6 +6,11 @@
 
 namespace tfb {
 
+double get_idle_slot_fraction(const ReceiverRecord& record, Duration view_delay) {
+  return record.capacity_hz * std::chrono::duration<double>(view_delay).count() /
+         record.profile.slot_count;
+}
+
 void ViewFilter::set_replicas(const ConsensusOptions& options, std::optional<ReplicaIndex> leader) {
   replica_index_ = options.replica_index;
   replica_count_ = options.replica_count;
@@ -49,7 +54,7 @@ bool ViewFilter::record_report(const ReceiverReport& report, TimePoint now) {
   Receiver& receiver = get_receiver(report.receiver_id);
   if (!report.view_echoes.empty()) receiver.echoed_replicas.reset();
   for (const ViewEcho& echo : report.view_echoes) {
-    if (echo.timestamp.replica_index < kMaxReplicaCount)
+    if (echo.timestamp.replica_index < kMaxReplicaCount && !echo.timestamp.has_slow_path)
       receiver.echoed_replicas.set(echo.timestamp.replica_index);
   }
   receiver.known_position = std::max(receiver.known_position, report.view_position);
@@ -88,12 +93,9 @@ ViewFilter::Receiver& ViewFilter::get_receiver(ReceiverId receiver_id) {
 bool ViewFilter::is_filtered(ReceiverId receiver_id) const {
   const ReceiverRecord& record = state_.get_receiver(receiver_id);
   // The only source of a view can be up to replica_timeout late, and a slot is idle meanwhile.
-  const double idle_slot_count =
-      record.capacity_hz *
-      std::chrono::duration<double>(farm_.get_timing().replica_timeout).count();
   const bool has_cheap_delay =
       farm_.get_estimates(record.partition_index).frame_rate_hz >= kMinViewFilterRateHz &&
-      idle_slot_count <= kMaxIdleSlotFraction * record.profile.slot_count;
+      get_idle_slot_fraction(record, farm_.get_timing().replica_timeout) <= kMaxIdleSlotFraction;
   return (has_cheap_delay || has_frame_groups(record)) && record.is_in_service() &&
          farm_.find_report(state_, receiver_id) != nullptr;
 }

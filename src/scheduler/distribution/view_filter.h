@@ -14,6 +14,11 @@ namespace tfb {
 inline constexpr double kMinViewFilterRateHz = 0.75 * kMinGroupingRateHz;
 // The share of its slots that late views may cost a receiver without frame groups.
 inline constexpr double kMaxIdleSlotFraction = 0.01;
+// A replica whose views cost a larger share of the slots says so, and the next one sends them too.
+inline constexpr double kSlowPathIdleSlotFraction = 0.1;
+
+// The share of a receiver's slots that are idle at its capacity if each view is `view_delay` late.
+double get_idle_slot_fraction(const ReceiverRecord& record, Duration view_delay);
 
 // Decides which changes of a view this replica withholds from a receiver at a high frame rate:
 // those that another replica sends, and the releases of frame groups, which the next view contains.
@@ -43,7 +48,8 @@ class ViewFilter {
     TimePoint due_time;        // From then on, a report that lacks it is answered with the view.
   };
   struct Receiver {
-    std::bitset<kMaxReplicaCount> echoed_replicas;  // By its latest report with any echo.
+    std::bitset<kMaxReplicaCount>
+        echoed_replicas;  // Over fast paths, by its latest report with any echo.
     LogPosition known_position =
         0;  // Of the latest view that it has reported or this replica sent.
     std::uint64_t assignment_count = 0;  // At the previous change, like the next.

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "protocol/frame_group.h"
 #include "scheduler/distribution/view_entries.h"
+#include "scheduler/distribution/view_filter.h"
 #include "scheduler/state/claim_rules.h"
 
 namespace tfb {
@@ -112,6 +113,11 @@ void ViewPublisher::mark_all_changed() {
   for (const auto& entry : subscribers_) index_subscriber(entry.first);
 }
 
+void ViewPublisher::record_round_trip(ConnectionId connection, Duration round_trip) {
+  if (const auto entry = subscribers_.find(connection); entry != subscribers_.end())
+    entry->second.round_trip = round_trip;
+}
+
 void ViewPublisher::send_views(ViewTimestamp timestamp,
                                const std::function<double(PartitionIndex)>& get_frame_rate_hz) {
   const LogPosition restored_run_position = get_restored_run_position(state_);
@@ -148,9 +154,11 @@ void ViewPublisher::send_views(ViewTimestamp timestamp,
     ReceiverView view = create_view(subscriber.receiver_id);
     view.timestamp = timestamp;
     if (subscriber.receiver_id) {
-      view.max_group_size = get_max_group_size(
-          get_frame_rate_hz(state_.get_receiver(view.receiver_id).partition_index),
-          view.capacity_hz, state_.get_receiver(view.receiver_id).profile.slot_count);
+      const ReceiverRecord& record = state_.get_receiver(view.receiver_id);
+      view.max_group_size = get_max_group_size(get_frame_rate_hz(record.partition_index),
+                                               view.capacity_hz, record.profile.slot_count);
+      view.timestamp.has_slow_path =
+          get_idle_slot_fraction(record, subscriber.round_trip / 2) > kSlowPathIdleSlotFraction;
     }
     cost += send_view(connection, subscriber, std::move(view));
   }

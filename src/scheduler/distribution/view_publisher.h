@@ -32,6 +32,8 @@ class ViewPublisher {
   // Call these two when a snapshot has replaced the state.
   void discard_parts();
   void mark_all_changed();
+  // Call with the time from a view to its echo, less the receiver's answer delay.
+  void record_round_trip(ConnectionId connection, Duration round_trip);
   void send_views(ViewTimestamp timestamp,
                   const std::function<double(PartitionIndex)>& get_frame_rate_hz);
   bool has_views_to_send() const { return !outdated_.empty(); }
@@ -43,6 +45,7 @@ class ViewPublisher {
     std::uint64_t sender_names_checksum = 0;
     std::optional<ReceiverId> receiver_id;
     bool is_outdated = false;
+    Duration round_trip{};  // Of its latest echo.
     // The entries in which the parts so far differ from the view. Empty unless parts were sent.
     std::optional<std::deque<FrameKey>> unsent_keys;
   };

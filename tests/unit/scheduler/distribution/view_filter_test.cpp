@@ -1,7 +1,6 @@
 #include "scheduler/distribution/view_filter.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster_fixture.h"
 
@@ -57,7 +56,10 @@ class ViewFilterTest : public testing::Test {
   Replicas send_report(const Replicas& sources) {
     ++report_.sequence;
     report_.view_echoes.clear();
-    for (const ReplicaIndex index : sources) report_.view_echoes.push_back({{index}});
+    for (const ReplicaIndex index : sources) {
+      report_.view_echoes.push_back(
+          {{.replica_index = index, .has_slow_path = slow_replicas_.contains(index)}});
+    }
     if (!sources.empty()) report_.view_position = state_.position;
     EXPECT_TRUE(farm_.record_report(report_, /*is_direct=*/true, now_));
     return list_replicas([&](ViewFilter& filter) { return filter.record_report(report_, now_); });
@@ -68,6 +70,7 @@ class ViewFilterTest : public testing::Test {
   ClusterState state_ = make_running_cluster(1, {100});
   FarmMonitor farm_{timing_};
   std::deque<ViewFilter> filters_;
+  std::set<ReplicaIndex> slow_replicas_;
   ReceiverReport report_{kReceiver, state_.receivers[0].incarnation};
 };
 
@@ -126,11 +129,15 @@ TEST_F(ViewFilterTest, EveryReplicaSendsEveryViewIfSlotsAreReusedWithinAViewsDel
   EXPECT_THAT(assign_frame(), ElementsAre(0, 1, 2));
 }
 
-// All 8 slots are reused within 20 ms, so a source that is 25 ms late idles them.
-TEST_F(ViewFilterTest, KnownIssueOneFollowerSendsTheViewsOfShortSlotsWithFrameGroups) {
-  state_.receivers[0].capacity_hz = 400;
-  const std::size_t source_count = assign_frame().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(source_count, 1), "source_count");
+TEST_F(ViewFilterTest, TheNextReplicaSendsViewsTooWhileAFollowerStatesASlowPath) {
+  slow_replicas_ = {1};
+  send_report({1});
+  EXPECT_THAT(assign_frame(), ElementsAre(0, 1, 2));
+  send_report({0, 1, 2});
+  EXPECT_THAT(assign_frame(), ElementsAre(1, 2));
+  slow_replicas_.clear();
+  send_report({1, 2});
+  EXPECT_THAT(assign_frame(), ElementsAre(1));
 }
 
 TEST_F(ViewFilterTest, EveryReplicaSendsEveryViewAtALowRateOrDuringADrain) {

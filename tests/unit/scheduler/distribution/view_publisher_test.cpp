@@ -16,6 +16,26 @@ struct ViewOutput : RecordedOutput {
   bool is_congested = false;
 };
 
+TEST(ViewPublisher, ViewStatesASlowPathWhileItsDelayIdlesTheReceiversSlots) {
+  ClusterState state = make_running_cluster(1, {400});
+  state.receivers[0].profile.slot_count = 8;
+  ViewOutput output;
+  ViewPublisher publisher(state, output);
+  publisher.add_subscriber(ConnectionId{1}, {state.receivers[0].profile.name});
+  const auto is_path_slow = [&](Duration round_trip) {
+    output.views.clear();
+    publisher.record_round_trip(ConnectionId{1}, round_trip);
+    publisher.mark_changed(ReceiverId{0});
+    publisher.send_views({}, [](PartitionIndex) { return 0.0; });
+    return output.views.at(0).timestamp.has_slow_path;
+  };
+  EXPECT_FALSE(is_path_slow(1ms));
+  EXPECT_TRUE(is_path_slow(25ms));
+  EXPECT_FALSE(is_path_slow(1ms));
+  state.receivers[0].capacity_hz = 20;
+  EXPECT_FALSE(is_path_slow(25ms));
+}
+
 TEST(ViewPublisher, ReceiverWithALostPointGetsNoViewUntilTheLossIsRecorded) {
   ClusterState state = make_running_cluster(1, {1});
   ViewOutput output;
