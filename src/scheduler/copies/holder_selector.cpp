@@ -9,7 +9,7 @@ namespace tfb {
 
 namespace {
 
-// A choice compares this many candidates, or more until it has one that has not failed.
+// A choice compares this many candidates, or more until it has one without a fault.
 constexpr std::size_t kSampleCount = 128;
 // A prime above kMaxReceiverCount, so that its multiples visit every candidate, on every host.
 constexpr std::size_t kSampleStride = 1'000'003;
@@ -39,6 +39,7 @@ void HolderSelector::update_candidates(PartitionSet congested_partitions, TimePo
         farm_.is_receiver_up(state_, receiver_id, now) ? std::min(holder.up_time, now) : kNever;
     if (holder.up_time < now - kReceiverHeartbeatPeriod && receiver.is_in_service() &&
         holder.blocked_time < now - kBlockedDuration) {
+      holder.has_broken_path = !farm_.find_broken_paths(state_, receiver_id, now).empty();
       candidates_.push_back(receiver_id);
     }
   }
@@ -91,10 +92,11 @@ std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key,
   holders_.resize(state_.receivers.size());
   const FrameRecord& frame = state_.frames.at(key);
   const bool can_use_idle_link = queue.can_use_idle_link();
-  std::optional<std::tuple<TimePoint, int, bool, bool, std::size_t, bool, VirtualTime, ReceiverId>>
+  using Fault = std::pair<bool, TimePoint>;  // A broken path, and the latest failure.
+  std::optional<std::tuple<Fault, int, bool, bool, std::size_t, bool, VirtualTime, ReceiverId>>
       best;
   for (std::size_t count = 0; count < candidates_.size(); ++count) {
-    if (count >= kSampleCount && best && std::get<TimePoint>(*best) == kLongAgo) break;
+    if (count >= kSampleCount && best && std::get<Fault>(*best) == Fault{false, kLongAgo}) break;
     next_index_ = (next_index_ + kSampleStride) % candidates_.size();
     const ReceiverId id = candidates_[next_index_];
     if ((!can_use_idle_link && !queue.has_transfer(id)) ||
@@ -104,10 +106,11 @@ std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key,
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const bool is_link_busy =
         state_.has_unsaved_frame(id) || host_links_.get_wait_time(id, now) > 0ns;
-    const std::tuple rank(holders_[to_integer(id)].failure_time, count_host_copies(id, frame),
-                          is_in_other_run(id, eligibility), is_near_other_holder(id, frame),
-                          receiver.backups.size(), is_link_busy, UINT64_MAX - receiver.next_turn,
-                          id);
+    const Holder& holder = holders_[to_integer(id)];
+    const std::tuple rank(Fault{holder.has_broken_path, holder.failure_time},
+                          count_host_copies(id, frame), is_in_other_run(id, eligibility),
+                          is_near_other_holder(id, frame), receiver.backups.size(), is_link_busy,
+                          UINT64_MAX - receiver.next_turn, id);
     if (!best || rank < *best) best = rank;
   }
   return best ? std::optional(std::get<ReceiverId>(*best)) : std::nullopt;

@@ -48,6 +48,7 @@ class HolderSelector {
     TimePoint failure_time = kLongAgo;
     TimePoint blocked_time = kLongAgo;  // Of the latest record_blocked_write.
     TimePoint reservation_time = kLongAgo;
+    bool has_broken_path = false;   // To a running sender.
     std::ptrdiff_t name_index = 0;  // In the order of the names.
   };
 

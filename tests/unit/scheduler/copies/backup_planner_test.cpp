@@ -73,6 +73,7 @@ class BackupPlannerTest : public testing::Test {
   HostLinks host_links_{state_, farm_};
   std::optional<BackupPlanner> planner_;
   std::set<ReceiverId> silent_ids_;
+  std::set<ReceiverId> cut_ids_;                        // They cannot reach the sender.
   SlotStatus reported_status_ = SlotStatus::kComplete;  // Of each open backup.
   bool are_receiver_copies_failing_ = false;
   bool are_second_backups_failing_ = false;
@@ -83,6 +84,8 @@ class BackupPlannerTest : public testing::Test {
  private:
   void send_report(ReceiverId id) {
     ReceiverReport report{id, state_.get_receiver(id).incarnation, ++sequence_};
+    report.sender_count = 1;
+    if (cut_ids_.contains(id)) report.disconnected_senders = {SenderId{0}};
     for (const FrameKey key : state_.get_receiver(id).backups) {
       const FrameCopies& copies = state_.frames.at(key).copies;
       const BackupRecord& backup = *copies.find_backup(id);
@@ -110,6 +113,16 @@ TEST_F(BackupPlannerTest, FrameOfASilentOwnerGetsTwoBackupsAndKeepsItsOwner) {
   EXPECT_EQ(state_.frames.at({kRunId, 0}).receiver_id, ReceiverId{0});
   release_frame(0);
   EXPECT_EQ(count_backups(), 0);
+}
+
+TEST_F(BackupPlannerTest, ReceiversThatCannotReachASenderAreTheLastChoiceOfAHolder) {
+  for (std::uint32_t index = 10; index < kReceiverCount; ++index)
+    cut_ids_.insert(ReceiverId{index});
+  save_frames(7);
+  silence_receivers(7);
+  advance_by(kBackupDelay + 2s);
+  EXPECT_EQ(count_backups(), 14);
+  for (const ReceiverId id : cut_ids_) EXPECT_TRUE(state_.get_receiver(id).backups.empty());
 }
 
 TEST_F(BackupPlannerTest, ElectionsDoNotProlongTheWaitForASecondBackup) {
