@@ -134,6 +134,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [separate-machines-0.4](separate-machines-0.4.md): The fast shape, the wide shape and the one-hour run on starved machines.
 - [scale](scale.md): Feedback loops that only separate machines showed.
 - [prior-art](prior-art.md): The designs of other experiments.
+- [release-backlog](release-backlog.md): Many releases at once, in bounded steps.
 - [unreleased-frames](unreleased-frames.md): The limit of unreleased frames, and what holding them costs.
 
 ## Testing

@@ -5,7 +5,7 @@ from about 20,000 on, each at a size of its own.
 
 **Decision.** A cluster holds at most 2^20 frames. At about 1 KB each in the leader, that is about 1 GB. The leader refuses a further new
 frame as `no_credit`; retries and saved frames are exempt, because they already count. It is a policy and no rule of the state, so that a
-recovery can restore any number. A limit for each run would isolate the runs better, but no share of it is right for every farm.
+recovery can restore any number. At the limit, [each partition keeps an equal share](bugs/stalled-run-takes-frame-limit.md).
 
 The growth itself is removed in [view-parts](view-parts.md), [bounded-messages](bounded-messages.md), [sliced-state](sliced-state.md) and
 [backup-planner](backup-planner.md).

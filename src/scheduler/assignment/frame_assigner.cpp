@@ -202,6 +202,8 @@ bool FrameAssigner::is_step_full() const { return step_frame_count_ >= kMaxStepF
 void FrameAssigner::assign_frames(TimePoint now) {
   step_frame_count_ = 0;
   has_unheard_receiver_.reset();
+  const bool is_near_limit = state_.frames.size() + kMaxStepFrameCount >= kMaxUnreleasedFrameCount;
+  other_frame_count_ = is_near_limit ? count_frames_of_other_partitions() : 0;
   parts_.turns.get_extents().expire_reservations(now);
   // A new leader that has lost sight of most receivers awaits their answers, to keep the balance.
   if (now - context_.term_start_time < context_.timing.replica_timeout &&
@@ -537,8 +539,20 @@ void FrameAssigner::end_group(TimePoint now) {
   parts_.turns.end_group(now);
 }
 
+// Each partition keeps an equal share of the limit, so that one run's stall refuses no frame of
+// another. Frames without an owner count for all.
 bool FrameAssigner::is_cluster_full() const {
-  return state_.frames.size() >= kMaxUnreleasedFrameCount;
+  const std::size_t frame_count = state_.frames.size();
+  return frame_count >= kMaxUnreleasedFrameCount &&
+         frame_count >= other_frame_count_ + kMaxUnreleasedFrameCount / state_.partitions.size();
+}
+
+std::size_t FrameAssigner::count_frames_of_other_partitions() const {
+  std::size_t frame_count = 0;
+  for (const ReceiverRecord& receiver : state_.receivers) {
+    if (receiver.partition_index != partition_.get_index()) frame_count += receiver.frames.size();
+  }
+  return frame_count;
 }
 
 bool FrameAssigner::has_credit() const {

@@ -62,6 +62,7 @@ class FrameAssigner {
   };
 
   bool is_cluster_full() const;
+  std::size_t count_frames_of_other_partitions() const;
   bool has_credit() const;
   bool is_farm_reconnecting(TimePoint now) const;
   Duration get_paced_duration(VirtualTime advance) const;
@@ -113,6 +114,7 @@ class FrameAssigner {
   Duration backlog_duration_{};  // Replaces a base duration that was too short for this backlog.
   TimePoint held_shed_time_ = kLongAgo;  // When shed_held_frames last dropped a frame.
   std::size_t step_frame_count_ = 0;     // Assigned or refused by the latest assign_frames.
+  std::size_t other_frame_count_ = 0;    // Of other partitions, near the limit of the cluster.
   // Until admission_pacer_ is due, the frames before this one stay passed over.
   FrameKey resume_key_;
   ScanPacer admission_pacer_;

@@ -48,13 +48,14 @@ CommandProposer::CommandProposer(ClusterState committed_state, const BeginTerm& 
       farm_(farm),
       timing_(timing),
       outage_start_time_(outage_start_time),
+      step_time_(now),
       limiter_(farm, now),
       backups_(state_, farm, add_dispatchers(now).get_host_links(),
                std::bind_front(&CommandProposer::propose_command, this)),
       claims_(state_, farm, std::bind_front(&CommandProposer::propose_command, this), now),
       saved_frames_(state_, farm, dispatchers_,
                     std::bind_front(&CommandProposer::propose_command, this)),
-      reports_(state_, farm, {dispatchers_, losses_, backups_, claims_},
+      reports_(state_, farm, {dispatchers_, losses_, backups_, claims_, releases_},
                std::bind_front(&CommandProposer::propose_command, this)) {
   propose_command(term, now);
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
@@ -208,7 +209,28 @@ void CommandProposer::handle_receiver_change(ReceiverId receiver_id, TimePoint n
   update_receiver(receiver_id, now);
 }
 
+// The backlog waits for the log, so that the commands of new frames do not queue behind it.
+bool CommandProposer::can_continue_releases() const {
+  return !releases_.is_empty() && queue_.get_size() < ReleaseBacklog::kMaxStepReleaseCount;
+}
+
+void CommandProposer::continue_releases(TimePoint now) {
+  step_time_ = now;
+  releases_.begin_step();
+  // A turn without a release has read a report.
+  for (std::size_t cost = 0; cost < ReleaseBacklog::kMaxStepReleaseCount && can_continue_releases();
+       ++cost) {
+    const ReceiverId receiver_id = releases_.take_turn();
+    reporting_receiver_id_ = receiver_id;
+    if (const ReceiverReport* report = farm_.find_report(state_, receiver_id))
+      cost += reports_.continue_releases(*report, now);
+    reporting_receiver_id_.reset();
+    update_receiver(receiver_id, now);
+  }
+}
+
 void CommandProposer::advance_time(TimePoint now) {
+  continue_releases(now);
   double frame_rate_hz = 0;
   for (FrameDispatcher& dispatcher : dispatchers_) {
     const bool is_check_due = dispatcher.is_check_due(now);
@@ -229,7 +251,7 @@ void CommandProposer::advance_time(TimePoint now) {
 }
 
 TimePoint CommandProposer::get_next_deadline() const {
-  TimePoint deadline = kNever;
+  TimePoint deadline = can_continue_releases() ? step_time_ : kNever;
   for (const FrameDispatcher& dispatcher : dispatchers_)
     deadline = std::min(deadline, dispatcher.get_next_deadline());
   return deadline;

@@ -76,6 +76,8 @@ class CommandProposer {
   // Returns the first.
   FrameDispatcher& add_dispatchers(TimePoint now);
   void update_receiver(ReceiverId receiver_id, TimePoint now);
+  bool can_continue_releases() const;
+  void continue_releases(TimePoint now);
 
   ClusterState state_;
   std::uint64_t random_seed_;
@@ -83,6 +85,7 @@ class CommandProposer {
   const FarmMonitor& farm_;
   Timing timing_;
   TimePoint outage_start_time_;
+  TimePoint step_time_;  // Of the latest advance_time.
   LoadLimiter limiter_;
   std::deque<FrameDispatcher> dispatchers_;          // One for each partition.
   std::vector<PartitionIndex> receiver_partitions_;  // At each receiver's last update.
@@ -90,10 +93,11 @@ class CommandProposer {
   BackupPlanner backups_;
   ClaimArbiter claims_;
   SavedFrameQueue saved_frames_;
+  ReleaseBacklog releases_;
   ReportHandler reports_;
   CommandQueue queue_{timing_.batch_period};
   RetryTracker retries_;
-  std::optional<ReceiverId> reporting_receiver_id_;  // During handle_receiver_change.
+  std::optional<ReceiverId> reporting_receiver_id_;  // While its report is handled.
   TimePoint path_request_time_ = kLongAgo;
   std::size_t first_partition_index_ = 0;
 };

@@ -12,6 +12,7 @@ class CommandQueue {
   explicit CommandQueue(Duration batch_period) : batch_period_(batch_period) {}
 
   void add_command(const Command& command, TimePoint now);
+  std::size_t get_size() const { return commands_.size(); }
   // The index of the next command, among all commands of the term.
   std::size_t get_end_index() const { return taken_command_count_ + commands_.size(); }
   // The commands from `first_index` up to get_end_index will share one entry.

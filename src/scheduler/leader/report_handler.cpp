@@ -112,9 +112,8 @@ void ReportHandler::handle_slot_report(const ReceiverReport& report, const SlotR
       propose_command_(RefetchFrame{slot.key, report.incarnation, report.view_position}, now);
       break;
     case SlotStatus::kReleased:
-      if (!state_.frames.contains(slot.key)) break;
-      propose_command_(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kReconstructed},
-                       now);
+      if (is_pending_release(slot) && releases_.admit_release(report.receiver_id))
+        propose_release(report, slot, now);
       break;
     case SlotStatus::kFailed:
       propose_command_(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kFailed}, now);
@@ -126,6 +125,31 @@ void ReportHandler::handle_slot_report(const ReceiverReport& report, const SlotR
     case SlotStatus::kCount:
       break;
   }
+}
+
+// Reports repeat a released slot until a view shows its release.
+bool ReportHandler::is_pending_release(const SlotReport& slot) const {
+  return slot.status == SlotStatus::kReleased && state_.frames.contains(slot.key);
+}
+
+bool ReportHandler::propose_release(const ReceiverReport& report, const SlotReport& slot,
+                                    TimePoint now) {
+  return propose_command_(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kReconstructed},
+                          now);
+}
+
+std::size_t ReportHandler::continue_releases(const ReceiverReport& report, TimePoint now) {
+  std::size_t release_count = 0;
+  for (const SlotReport& slot : report.slots) {
+    if (!is_pending_release(slot)) continue;
+    if (release_count == ReleaseBacklog::kMaxTurnReleaseCount) {
+      releases_.add_receiver(report.receiver_id);
+      break;
+    }
+    // Releases that the state refuses must not use up each turn.
+    if (propose_release(report, slot, now)) ++release_count;
+  }
+  return release_count;
 }
 
 // A fetch from a receiver verifies the digest itself, so this content is from the senders. One of

@@ -4,6 +4,7 @@
 #include "scheduler/copies/backup_planner.h"
 #include "scheduler/copies/claim_arbiter.h"
 #include "scheduler/copies/loss_monitor.h"
+#include "scheduler/leader/release_backlog.h"
 
 namespace tfb {
 
@@ -17,6 +18,7 @@ class ReportHandler {
     LossMonitor& losses;
     BackupPlanner& backups;
     ClaimArbiter& claims;
+    ReleaseBacklog& releases;
   };
 
   ReportHandler(const ClusterState& state, const FarmMonitor& farm, Policies policies,
@@ -27,15 +29,20 @@ class ReportHandler {
         losses_(policies.losses),
         backups_(policies.backups),
         claims_(policies.claims),
+        releases_(policies.releases),
         propose_command_(std::move(propose_command)) {}
 
   void handle_sender_status(const SenderStatus& status, TimePoint now);
   // `report` is of the receiver's registered incarnation.
   void handle_receiver_report(const ReceiverReport& report, TimePoint now);
+  // Call in the turn of a receiver in the ReleaseBacklog. Returns the number of releases.
+  std::size_t continue_releases(const ReceiverReport& report, TimePoint now);
   void handle_handover(const HandoverReport& report, TimePoint now);
 
  private:
   void handle_slot_report(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
+  bool is_pending_release(const SlotReport& slot) const;
+  bool propose_release(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
   void handle_other_content(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
   void handle_unserved_attempt(SenderId sender_id, const AttemptKey& unserved, TimePoint now);
   FrameDispatcher& get_dispatcher(RunId run_id) {
@@ -48,6 +55,7 @@ class ReportHandler {
   LossMonitor& losses_;
   BackupPlanner& backups_;
   ClaimArbiter& claims_;
+  ReleaseBacklog& releases_;
   ProposeCommand propose_command_;
 };
 

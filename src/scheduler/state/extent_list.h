@@ -27,7 +27,10 @@ struct ExtentList {
   }
   void add_extent(const FrameExtent& entry) { entries.insert(find_next(entry.extent), entry); }
   void remove_extent(FrameKey key) {
-    std::erase_if(entries, [&](const FrameExtent& entry) { return entry.key == key; });
+    if (const auto entry = std::ranges::find(entries, key, &FrameExtent::key);
+        entry != entries.end()) {
+      entries.erase(entry);
+    }
   }
   // The first entry that ends after the start of `extent`.
   std::vector<FrameExtent>::const_iterator find_next(Extent extent) const {

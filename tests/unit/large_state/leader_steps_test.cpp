@@ -113,6 +113,66 @@ TEST_F(LeaderTest, FrameBeyondTheLimitOfUnreleasedFramesIsRefused) {
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
 }
 
+TEST_F(LeaderTest, RunKeepsItsShareOfUnreleasedFramesBesideAStalledOne) {
+  ClusterState state = make_running_cluster(kSenderCount, {100});
+  Effects effects;
+  ASSERT_TRUE(apply_command(state, make_registration(1), effects));
+  state.partitions.emplace_back().run.partition_index = 1;
+  state.receivers[1].partition_index = 1;
+  state.run_senders[kRunId - 1] = state.run_senders.at(kRunId);
+  for (FrameId id = 0; id < kMaxUnreleasedFrameCount; ++id) {
+    const FrameKey key{kRunId - 1, id};
+    state.frames.insert(state.frames.end(),
+                        {key, {.receiver_id = ReceiverId{1}, .is_saved = true}});
+    state.receivers[1].frames.push_back(key);
+  }
+  proposer_.emplace(std::move(state), BeginTerm{1}, farm_, timing_, now_, now_);
+  silent_receivers_ = {ReceiverId{1}};
+  advance_by(100ms);
+  publish_frames(2, 2 * timing_.credit_wait);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
+}
+
+// Receivers 0 to 2 have released 2,000 frames each, and receiver 3 releases one after them.
+TEST(LeaderStepsTest, BacklogOfReleasesTakesBoundedStepsAndDelaysNoOtherReceiver) {
+  constexpr FrameId kHeldCount = 2000;
+  ClusterState state = make_large_cluster(1, 4);
+  for (std::uint32_t index = 0; index < 3; ++index)
+    save_frames(state, {index * kHeldCount, (index + 1) * kHeldCount - 1}, ReceiverId{index});
+  save_frames(state, {3 * kHeldCount, 3 * kHeldCount}, ReceiverId{3});
+  const Timing timing;
+  FarmMonitor farm(timing);
+  CommandProposer proposer(state, BeginTerm{1}, farm, timing, kNow, kNow);
+  const auto release_frames = [&](ReceiverId id) {
+    const ReceiverRecord& receiver = state.get_receiver(id);
+    ReceiverReport report{id, receiver.incarnation, farm.get_receiver(id).report.sequence + 1};
+    for (const FrameKey key : receiver.frames)
+      report.slots.push_back({key, {}, SlotStatus::kReleased});
+    farm.record_report(report, true, kNow);
+    proposer.handle_receiver_change(id, kNow);
+  };
+  const auto& frames = proposer.get_state().frames;
+  for (std::uint32_t index = 0; index < 3; ++index) release_frames(ReceiverId{index});
+  EXPECT_GT(frames.size(), 2 * kHeldCount);
+  proposer.advance_time(kNow);
+  for (std::uint32_t index = 0; index < 4; ++index) release_frames(ReceiverId{index});
+  EXPECT_FALSE(frames.contains({kRunId, 3 * kHeldCount}));
+
+  // The log takes no entry.
+  const std::size_t held_count = frames.size();
+  proposer.advance_time(kNow);
+  EXPECT_EQ(frames.size(), held_count);
+  EXPECT_GT(proposer.get_next_deadline(), kNow);
+
+  while (!frames.empty()) {
+    proposer.take_commands(SIZE_MAX);
+    ASSERT_LE(proposer.get_next_deadline(), kNow);
+    const std::size_t previous_count = frames.size();
+    proposer.advance_time(kNow);
+    ASSERT_THAT(previous_count - frames.size(), testing::AllOf(testing::Gt(0), testing::Lt(1200)));
+  }
+}
+
 TEST(NodeMatcherTest, SelectsTheSameNodesAsASingleComparison) {
   const NodeSelector selector{
       {"proc-1", "proc-2?", "job-*", "*-spare", "rack[12]-a"}, {{"rack", "a"}}, {"job-7", "*3"}};
