@@ -48,7 +48,8 @@ The new version's slowest frames were due at 86.2, 65.9 and 59.8 s. The second h
 | 0.4.0, **failed** | 17 | 644,777 | 610, 1,706, 1,735, 1,772 | 9.0 + 4.7 | 0.69 | 9 | 770, 0 |
 | `922f8fbc` | 33 | All | 293, 335, 375, 507 | 8.9 + 3.9 | 0.65 | 0 | 0, 0 |
 
-Over nine tenths of each run's drops were `scheduler_unavailable`. The `outcome` and `retention` violations were not examined, and the runs' records were not kept.
+Over nine tenths of each run's drops were `scheduler_unavailable`. These runs' records were not kept. A later run of the new version on only 7 CPUs had 88 `retention`
+violations: each was a frame that was dropped after its receiver had failed, and none an early release. It also had 22,705 outcomes after about 2.05 s.
 
 ## `leader_links`
 
@@ -81,6 +82,12 @@ All six runs **failed**. None had an election without a fault.
 | `922f8fbc` | 13 | 134,693 | 455, 1,276, 1,336, 1,385 | 5.3 + 8.6 | 0.95 | 28.4 | 0, 0 |
 
 0.4.0 dropped most frames as `no_bandwidth`. All drops of the new version were `scheduler_unavailable`.
+
+## The other scenarios
+
+Shortened copies of `fast`, `crashes`, `silent_faults`, `real_size_farm`, `real_size_paced` and `real_size_receiver` ran three times each with `bfbfa933`,
+alternately with 0.4.0, and with 5 to 24 s of steal. All 36 runs passed, with about equal medians and p99s. The receivers took 6 to 7% more CPU time in `crashes` and
+`silent_faults`, and the schedulers 11% less in `fast`.
 
 ## What stands in the way
 
