@@ -47,6 +47,8 @@ inline void add_link_options(CLI::App& command, FarmOptions& farm) {
 
 inline void add_stall_options(CLI::App& command, HostStalls& stalls) {
   const CLI::Range fraction_range(0.0, 0.9);
+  command.add_option("--replica-stalls", stalls.replica_fraction, "Each replica's share of time")
+      ->check(fraction_range);
   command.add_option("--sender-stalls", stalls.sender_fraction, "Each sender's share of time")
       ->check(fraction_range);
   command.add_option("--receiver-stalls", stalls.receiver_fraction, "Each receiver host's share")

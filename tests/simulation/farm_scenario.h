@@ -16,6 +16,7 @@ enum class FarmFault : std::uint8_t {
 // Hosts whose processes all pause at random times, as on overcommitted virtual machines.
 struct HostStalls {
   // Each host's share of time in stalls. A receiver host has the receivers of one link.
+  double replica_fraction = 0;
   double sender_fraction = 0;
   double receiver_fraction = 0;
   double slow_host_fraction = 0;  // Added for the first receiver host.

@@ -51,6 +51,8 @@ void add_host_stalls(const HostStalls& stalls, std::uint64_t seed, Scenario& sce
     add_pauses(get_host(index), stalls.receiver_fraction, median, random, scenario);
   for (std::uint32_t count = 0; count < stalls.delay_count; ++count)
     add_delays(get_host(random.draw_integer(0, host_count - 1)), median, random, scenario);
+  for (std::uint32_t index = 0; index < scenario.replica_count; ++index)
+    add_pauses({TargetRole::kReplicas, index}, stalls.replica_fraction, median, random, scenario);
   // The receivers count as healthy.
   if (scenario.faults.size() > fault_count) scenario.profile = Profile::kSlowHosts;
 }
