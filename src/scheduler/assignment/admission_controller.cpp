@@ -31,6 +31,7 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
                                           ? interval_s
                                           : std::min(interval_s, 2 * mean.save_interval_s));
   }
+  update_mean(mean.stall_time_s, to_seconds(sample.stall_time));
   update_mean(mean.wire_time_s, to_seconds(sample.wire_time));
   update_mean(mean.undeclared_time_s, to_seconds(sample.undeclared_time));
   update_mean(mean.frame_bytes, static_cast<double>(sample.frame_bytes + 1));
@@ -45,6 +46,22 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
       mean.open_count >= offered_rate_hz_ * mean.duration_s ||
       mean.duration_s < mean.wire_time_s - mean.undeclared_time_s + get_allowance_s() / 2;
   mean.has_met_limit = has_queue() || (mean.has_met_limit && !is_limit_gone);
+}
+
+// The attempt would have taken longer. That is an assumption, and the window or the backlog may
+// have caused the expiry, so it cannot begin an overload while saves give measurements.
+void AdmissionController::record_expiry(AttemptSample sample, bool has_later_save) {
+  if (has_later_save && !estimate_.has_met_limit) return;
+  const Duration running_time = sample.duration - sample.stall_time;
+  // An attempt that had too little time to show a queue is no evidence against the mean. A series
+  // of them, as at the old end of a backlog, would otherwise raise it exponentially.
+  const double mean_factor = running_time < get_allowance() / 2 ? 1 : kLagMargin;
+  const Duration mean_running_time = convert_seconds(estimate_.duration_s - estimate_.stall_time_s);
+  sample.duration =
+      std::min(sample.stall_time + std::max(scale_duration(running_time, kLagMargin),
+                                            scale_duration(mean_running_time, mean_factor)),
+               frame_deadline_);
+  record_sample(sample);
 }
 
 // Behind a queue, the duration is proportional to the open attempts. If it stays the same while
@@ -131,13 +148,20 @@ Duration AdmissionController::get_overhead(std::uint64_t frame_bytes) const {
 double AdmissionController::get_current_overhead() const {
   const double declared_s = estimate_.wire_time_s - estimate_.undeclared_time_s;
   const double max_base_s = std::max(drop_age_s_ / 2, declared_s * (1 + kSlackShare / 2));
-  return (std::min(estimate_.duration_s, max_base_s) - estimate_.wire_time_s) /
+  return (std::min(estimate_.duration_s - estimate_.stall_time_s, max_base_s) -
+          estimate_.wire_time_s) /
          estimate_.frame_bytes;
+}
+
+// A host that is short of CPU stalls for longer the more attempts it has, so there is a bound.
+double AdmissionController::get_stall_time_s() const {
+  return std::min(estimate_.stall_time_s, kSlackShare * drop_age_s_);
 }
 
 double AdmissionController::get_base_duration_s() const {
   return std::max(estimate_.wire_time_s + estimate_.overhead_s_per_byte * estimate_.frame_bytes,
-                  0.0);
+                  0.0) +
+         get_stall_time_s();
 }
 
 double AdmissionController::get_allowance_s() const {

@@ -136,6 +136,7 @@ void AttemptMonitor::record_commit(LogPosition position, TimePoint now) {
     Attempt& attempt = entry->second;
     if (attempt.start_position > position) return;
     latest_start_time_ = now;
+    attempt.commit_time = std::min(attempt.commit_time, now);
     if (attempt.group.frame_count == 0) form_group(entry);
     if (attempt.due_time != kNever) continue;
     attempt.due_time = attempt.report_due_time =
@@ -214,6 +215,17 @@ bool AttemptMonitor::has_later_success(const Attempt& attempt, TimePoint now) co
   return attempt.report_due_time == kNever && attempt.report_time + margin < advanced_due_time_;
 }
 
+// A commit that takes longer than replica_timeout has waited for a stalled replica.
+void AttemptMonitor::measure_duration(Attempt& attempt, TimePoint now) const {
+  AttemptSample& sample = attempt.sample;
+  sample.duration = now - attempt.admission_time;
+  const TimePoint commit_time = std::min(attempt.commit_time, now);
+  const Duration stall_time =
+      std::max(commit_time - attempt.admission_time - context_.timing.replica_timeout, 0ns) +
+      senders_.get_longest_stall(commit_time, now);
+  sample.stall_time = std::min(stall_time, std::max(sample.duration - sample.wire_time, 0ns));
+}
+
 // An attempt shares the links with later ones too. While the load rises, the count at its start
 // would understate the farm's rate.
 void AttemptMonitor::record_sample(const Attempt& attempt, TimePoint now) {
@@ -238,7 +250,7 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   spent_retry_count_ = std::max(spent_retry_count_ - kRetriesPerSave, 0.0);
   if (attempt.due_time == kNever) return {};
   update_wire_time(attempt);
-  attempt.sample.duration = now - attempt.admission_time;
+  measure_duration(attempt, now);
   attempt.sample.wire_time = std::min(attempt.sample.wire_time, attempt.sample.duration);
   if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time() &&
       !attempt.has_met_cut) {
@@ -262,7 +274,7 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   return lag;
 }
 
-// The attempt would have taken longer than predicted. A stall of the farm does not discard the
+// A stall of the farm does not discard the
 // sample, because an overload in which every attempt expires looks like one. A sender that is down
 // or cut does: it shows nothing about the rate after its return.
 void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
@@ -272,15 +284,8 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   if (attempt.is_in_window && attempt.admission_time != kLongAgo &&
       now - senders_.get_outage_time() > context_.timing.get_lag_timeout() &&
       !attempt.has_met_cut) {
-    const Duration elapsed_time = now - attempt.admission_time;
-    // An attempt that had too little time to show a queue is no evidence against the mean. A series
-    // of them, as at the old end of a backlog, would otherwise raise it exponentially.
-    const double mean_factor = elapsed_time < admission_.get_allowance() / 2 ? 1 : kLagMargin;
-    const Duration duration =
-        std::max(scale_duration(elapsed_time, kLagMargin),
-                 convert_seconds(mean_factor * admission_.get_estimate().duration_s));
-    attempt.sample.duration = std::min(duration, context_.timing.frame_deadline);
-    admission_.record_sample(attempt.sample);
+    measure_duration(attempt, now);
+    admission_.record_expiry(attempt.sample, save_time_ > now - attempt.sample.duration / 2);
   }
 }
 

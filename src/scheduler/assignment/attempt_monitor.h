@@ -104,7 +104,8 @@ class AttemptMonitor {
     TimePoint start_time = kLongAgo;  // When it entered the window.
     double start_open_time_s = 0;     // open_time_s_ at start_time.
     TimePoint admission_time =
-        kLongAgo;                        // kLongAgo if pieces were sent before: it gives no sample.
+        kLongAgo;  // kLongAgo if pieces were sent before: it gives no sample.
+    TimePoint commit_time = kNever;
     TimePoint due_time = kNever;         // Of its end or its next milestone.
     TimePoint report_due_time = kNever;  // kNever after the receiver has reported a stall.
     TimePoint end_time = kNever;         // As forecast.
@@ -153,6 +154,7 @@ class AttemptMonitor {
   void form_group(FrameMap<Attempt, AttemptId>::MutableIterator first);
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
+  void measure_duration(Attempt& attempt, TimePoint now) const;
   void record_sample(const Attempt& attempt, TimePoint now);
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
   bool has_reliable_forecast(const Attempt& attempt) const;

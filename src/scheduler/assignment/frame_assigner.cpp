@@ -101,6 +101,7 @@ bool FrameAssigner::is_blocked(FrameId frame_id, const FrameTracker::Frame& fram
 bool FrameAssigner::can_bridge_stall(TimePoint now) const {
   const SenderMonitor& monitor = parts_.attempts.get_senders();
   return monitor.get_silence_time() == now && monitor.get_shared_silence_time() < now &&
+         now - monitor.get_majority_silence_time() > kQueueWindow &&
          now - context_.farm.get_restart_time() > context_.timing.get_status_timeout() &&
          parts_.load.get_frame_rate_hz() < kMinGroupingRateHz &&
          parts_.admission.has_room(parts_.attempts.get_total_count());

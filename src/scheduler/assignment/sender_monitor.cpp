@@ -26,6 +26,19 @@ void SenderMonitor::update_silences(TimePoint now) {
   if (static_cast<double>(silent_count) >
       kSlackShare * static_cast<double>(context_.partition.run.senders.size()))
     shared_silence_time_ = now;
+  if (has_replica_stalled(now)) stalls_.record_stall(update_time_, now);
+  update_time_ = now;
+  if (2 * silent_count > context_.partition.run.senders.size()) {
+    majority_silence_time_ = now;
+  } else if (silent_count > 0) {
+    stalls_.record_stall(std::max(now - longest_silence_, majority_silence_time_), now);
+  }
+}
+
+// The input that has queued during a stall of this replica precedes the next update.
+Duration SenderMonitor::get_longest_stall(TimePoint start_time, TimePoint now) const {
+  return std::max(stalls_.get_longest_overlap(start_time),
+                  has_replica_stalled(now) ? now - std::max(update_time_, start_time) : 0ns);
 }
 
 void SenderMonitor::record_save() {

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "scheduler/assignment/policy_context.h"
+#include "scheduler/assignment/stall_history.h"
 
 namespace tfb {
 
 // Finds the senders that are silent, down or cut off from the receivers.
 class SenderMonitor {
  public:
-  explicit SenderMonitor(const PolicyContext& context) : context_(context) {}
+  explicit SenderMonitor(const PolicyContext& context)
+      : context_(context), stalls_(context.timing.frame_deadline) {}
 
   void update_silences(TimePoint now);
   // A save shows that every sender runs, so a silence at that time is a stall and no outage.
@@ -17,6 +19,12 @@ class SenderMonitor {
   // When more than kSlackShare of the statuses were last overdue. A queue on a link delays them,
   // but leaves no gap.
   TimePoint get_shared_silence_time() const { return shared_silence_time_; }
+  // When most statuses were last overdue. Hosts stall independently, so those senders wait for
+  // something that they share, such as CPUs.
+  TimePoint get_majority_silence_time() const { return majority_silence_time_; }
+  // How much of the time since `start_time` one stall has taken: of this replica, or of a minority
+  // of the senders.
+  Duration get_longest_stall(TimePoint start_time, TimePoint now) const;
 
   struct Silence {
     TimePoint end_time = kLongAgo;  // When the sender's status was last overdue.
@@ -46,7 +54,14 @@ class SenderMonitor {
   TimePoint get_stall_report_time() const { return stall_report_time_; }
 
  private:
+  bool has_replica_stalled(TimePoint now) const {
+    return update_time_ < now - context_.timing.replica_timeout;
+  }
+
   const PolicyContext& context_;
+  StallHistory stalls_;
+  TimePoint update_time_ = kNever;
+  TimePoint majority_silence_time_ = kLongAgo;
   TimePoint silence_time_ = kLongAgo;
   std::vector<Silence> silences_;  // Indexed by SenderId.
   // When each first stalled an attempt, of those that have shown no delivery since.

@@ -24,6 +24,7 @@ struct FlowEstimate {
   double steady_duration_s = 0;
   double min_open_count = 0;
   double max_open_count = 0;
+  double stall_time_s = 0;  // The part of duration_s in which a node did not run.
 };
 
 }  // namespace tfb

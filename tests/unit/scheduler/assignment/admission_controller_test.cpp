@@ -64,5 +64,15 @@ TEST_F(AdmissionControllerTest, APathThatHasBecomeLongCarriesTheRateAgain) {
   EXPECT_GT(get_window_count(), 0.7 * kOfferedRateHz);
 }
 
+TEST_F(AdmissionControllerTest, AnExpiryBesideSavesBeginsNoOverload) {
+  run_path(0.02, 1000);
+  for (int count = 0; count < 100; ++count)
+    controller_.record_expiry({10, 1s, {}, 1 << 20}, /*has_later_save=*/true);
+  EXPECT_FALSE(controller_.is_overloaded());
+  controller_.record_expiry({10, 1s, {}, 1 << 20}, /*has_later_save=*/false);
+  controller_.record_expiry({10, 1s, {}, 1 << 20}, /*has_later_save=*/false);
+  EXPECT_TRUE(controller_.is_overloaded());
+}
+
 }  // namespace
 }  // namespace tfb

@@ -47,6 +47,15 @@ TEST_F(SenderStallTest, AFrameThatLacksARunningSendersPieceWaits) {
   EXPECT_EQ(count_early_assignments(), 0);
 }
 
+// Further attempts would lengthen the queue for the CPUs that the senders share.
+TEST_F(SenderStallTest, NoFrameIsAssignedEarlyJustAfterMostSendersWereSilent) {
+  up_sender_count_ = 1;
+  advance_by(100ms);
+  up_sender_count_ = kStalledIndex;
+  for (int count = 0; count < 5; ++count) publish_and_wait();
+  EXPECT_EQ(count_early_assignments(), 0);
+}
+
 TEST_F(SenderStallTest, AnAttemptStaysWhileTheReadoutCatchesUp) {
   for (int count = 0; count < 10; ++count) publish_and_wait();
   const FrameKey key{kRunId, first_blocked_id_};
