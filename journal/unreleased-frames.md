@@ -41,6 +41,12 @@ ended every step without an election that had no fault. The longest steps were 3
 busiest half seconds, up to 72% of a replica's samples were in `ReceiverRecord::remove_frame` and `memmove`, and after the recovery up to 69% in the sort and search of
 `list_free_extents`. Both take time proportional to one receiver's frames, for each frame. The shape of the table above was not run again.
 
+With the lower costs per frame (`bfbfa933`), one run of 1,000,000 on 32 cores with 452 s of steal lost no frame, but failed twice: the workers' stall cost the
+concurrent run 492 frames, and the final release had a step of 3,269 ms and an election. With [a share for each run](bugs/stalled-run-takes-frame-limit.md) and
+the [backlog of releases](release-backlog.md) (`e2d18b34`), one run with 4 s of steal [passed at every size](../docs/development/benchmarks.md#unreleased-frames).
+Its longest steps at 1,000,000 were 447 ms in the retirement, 936 ms in the final release and 2,827 ms in the forced recovery; their causes were not profiled.
+The forced recovery dropped 104,228 frames, against 53,973 in the earlier run.
+
 With `slot_bytes`, 280 receivers of 4,096 slots need 78 GB, which was more than the benchmark's tmpfs, so it now uses `buffer_bytes`.
 
 The main job, alternately on an otherwise idle machine of 32 cores, with the fixes of saved frames and limits (`a2e4a3a9`). No run dropped a frame.
