@@ -21,7 +21,10 @@ flag replaces an earlier one without it. All other cases keep their order, so a 
 **Cost.** One field in the replicas' status. An abandoned recovery with a later time that is started while the whole majority is stopped, and
 serves the senders, replaces that majority: the replicas see the same as in the symptom.
 
-**Still open.** If both recoveries have the flag, the majority wins. That is so if it was only paused or cut off, or if it serves senders
-before it reaches the later replica. Both then have committed records, and one history is lost.
+**A majority that has served too.** With one flag, the majority still won if it was only paused or cut off, or served senders before it reached
+the later replica. The flag is now a level: no sender, some, or most of the listed ones. A sender leaves only a replica that has stopped serving it,
+so a later recovery that has served most senders has replaced the earlier one, whatever that has done. An abandoned recovery that is cut off
+together with a few senders still yields. If both have committed records, one history must lose them; its frames are restored from the nodes.
+Comparing the ages of the two services was rejected: each side would compare other moments, so both could exit.
 
 **Tests.** `ServingRecoveryTest`, and `test_returning_majority_of_an_earlier_recovery_ends_no_serving_replica`.

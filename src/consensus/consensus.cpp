@@ -57,12 +57,12 @@ class Consensus::Implementation : public RaftTransport {
       // The survivor of the previous recovery may have added even an idle id to its membership.
       const bool may_be_member = !is_idle_ || get_forced_recovery_term() != 0;
       if (adopt_forced_recovery(log_, peers_, *status, applier_.get_applied_entry().index,
-                                has_served_senders_)) {
+                                sender_service_)) {
         is_id_obsolete_ |= may_be_member;
-        has_served_senders_ = false;
+        sender_service_ = SenderService::kNone;
       }
       if (status->forced_recovery == log_.get_metadata().forced_recovery)
-        has_served_senders_ |= status->has_served_senders;
+        sender_service_ = std::max(sender_service_, status->sender_service);
       if (is_idle_) check_lineage(log_, peers_);
     } else if (message->header.destination == id_ && !is_id_obsolete_) {
       receive_body(message->header, message->body);
@@ -132,7 +132,9 @@ class Consensus::Implementation : public RaftTransport {
     end_input();
   }
 
-  void record_sender_service() { has_served_senders_ |= !is_id_obsolete_; }
+  void record_sender_service(SenderService service) {
+    if (!is_id_obsolete_) sender_service_ = std::max(sender_service_, service);
+  }
 
   bool is_leader() const {
     return raft_->is_leader() && !is_term_abandoned() &&
@@ -458,7 +460,7 @@ class Consensus::Implementation : public RaftTransport {
                       .recovery_support = get_recovery_support(log_, peers_),
                       .is_disk_blocked = is_disk_blocked(),
                       .is_term_abandoned = is_term_abandoned(),
-                      .has_served_senders = has_served_senders_};
+                      .sender_service = sender_service_};
     for (const PeerReplica& peer : peers_.get_peers()) {
       status.echo_time =
           peer.header.source != RaftId{} ? std::optional(peer.status.send_time) : std::nullopt;
@@ -498,8 +500,8 @@ class Consensus::Implementation : public RaftTransport {
   RestartRecord restart_record_ = options_.restart_record;
   bool has_started_ = false;
   bool is_idle_ = true;
-  bool is_id_obsolete_ = false;      // A forced recovery has replaced its membership.
-  bool has_served_senders_ = false;  // In the latest forced recovery, by any of its replicas.
+  bool is_id_obsolete_ = false;     // A forced recovery has replaced its membership.
+  SenderService sender_service_{};  // In the latest forced recovery, by any of its replicas.
   ProposalId accepted_proposal_;
   Duration heartbeat_time_{};
   TimePoint status_time_ = kLongAgo;  // Of the latest send_status, in real time.
@@ -541,7 +543,9 @@ void Consensus::submit_entry(Bytes entry, TimePoint now) {
   implementation_->submit_entry(std::move(entry), now);
 }
 void Consensus::transfer_leadership(TimePoint now) { implementation_->transfer_leadership(now); }
-void Consensus::record_sender_service() { implementation_->record_sender_service(); }
+void Consensus::record_sender_service(SenderService service) {
+  implementation_->record_sender_service(service);
+}
 bool Consensus::is_leader() const { return implementation_->is_leader(); }
 std::uint64_t Consensus::get_term() const { return implementation_->get_term(); }
 std::uint64_t Consensus::get_recovery_term() const { return implementation_->get_recovery_term(); }

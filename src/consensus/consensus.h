@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "consensus/restart_record.h"
+#include "consensus/sender_service.h"
 #include "consensus/storage.h"
 #include "protocol/ids.h"
 #include "protocol/timing.h"
@@ -101,9 +102,9 @@ class Consensus {
   void submit_entry(Bytes entry, TimePoint now);
   // Steps down and lets another voter campaign, if this replica leads and reaches a quorum.
   void transfer_leadership(TimePoint now);
-  // This leader has accepted a sender's status. The running replicas of its forced recovery keep
-  // that in memory only, so replicas that return after all of them had stopped do not have it.
-  void record_sender_service();
+  // The running replicas of this leader's forced recovery keep the highest value in memory only, so
+  // replicas that return after all of them had stopped do not have it.
+  void record_sender_service(SenderService service);
 
   // True once this leader has applied an entry of its own term, hence all earlier entries. Once it
   // turns false, it is true again only in a higher term.

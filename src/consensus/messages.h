@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/time.h"
+#include "consensus/sender_service.h"
 #include "consensus/storage.h"
 
 namespace tfb {
@@ -45,8 +46,8 @@ struct PeerStatus {
   std::optional<Duration> quorum_round_trip;  // See PeerTable::find_quorum_round_trip.
   RecoverySupport recovery_support{};         // Of forced_recovery.
   bool is_disk_blocked = false;               // See WriteMonitor.
-  bool is_term_abandoned = false;   // It leads, but serves no longer: a quorum's disks are blocked.
-  bool has_served_senders = false;  // In forced_recovery. See Consensus::record_sender_service.
+  bool is_term_abandoned = false;  // It leads, but serves no longer: a quorum's disks are blocked.
+  SenderService sender_service{};  // In forced_recovery.
 };
 
 // Asks an idle replica to take a new id for a recovery in the message's term.

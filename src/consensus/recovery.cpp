@@ -22,10 +22,11 @@ bool is_newer(const ForcedRecovery& left, const ForcedRecovery& right) {
 }
 
 // The clocks decide only if the replicas do not. A recovery that has lost its majority waits beside
-// a later one until either has a majority, because the later one may be its replacement. A later
-// one that has served senders also replaces a majority that has not done so since its restart.
+// a later one until either has a majority, because the later one may be its replacement. A sender
+// leaves only a replica that has stopped serving, so a later one that has served most senders has
+// replaced the other. With fewer, it replaces one that has served none since its restart.
 bool is_replaced(const RaftLog& log, const PeerTable& peers, const PeerStatus& status,
-                 bool has_served_senders) {
+                 SenderService own_service) {
   const ConsensusMetadata& metadata = log.get_metadata();
   const ForcedRecovery& own = metadata.forced_recovery;
   const ForcedRecovery& other = status.forced_recovery;
@@ -35,10 +36,10 @@ bool is_replaced(const RaftLog& log, const PeerTable& peers, const PeerStatus& s
   }
   if (own.term == 0 || std::ranges::count(status.earlier_forced_recoveries, own) > 0) return true;
   const bool is_other_newer = is_newer(other, own);
-  if (status.has_served_senders != has_served_senders &&
-      status.has_served_senders == is_other_newer) {
+  const SenderService newer_service = is_other_newer ? status.sender_service : own_service;
+  const SenderService older_service = is_other_newer ? own_service : status.sender_service;
+  if (newer_service == SenderService::kMajority || newer_service > older_service)
     return is_other_newer;
-  }
   const RecoverySupport own_support = get_recovery_support(log, peers);
   if (own_support > status.recovery_support) return false;
   if (status.recovery_support == RecoverySupport::kPresentMajority)
@@ -205,8 +206,8 @@ RecoverySupport get_recovery_support(const RaftLog& log, const PeerTable& peers)
 }
 
 bool adopt_forced_recovery(RaftLog& log, const PeerTable& peers, const PeerStatus& status,
-                           std::uint64_t applied_index, bool has_served_senders) {
-  if (!is_replaced(log, peers, status, has_served_senders)) return false;
+                           std::uint64_t applied_index, SenderService own_service) {
+  if (!is_replaced(log, peers, status, own_service)) return false;
   ConsensusMetadata metadata = log.get_metadata();
   check_continuation(log, status.forced_recovery, applied_index);
   const std::vector<ForcedRecovery>& earlier = status.earlier_forced_recoveries;

@@ -77,7 +77,7 @@ RecoverySupport get_recovery_support(const RaftLog& log, const PeerTable& peers)
 // Throws std::runtime_error if `log` has entries that one of them lacked, because the ledger beside
 // this log may have their records, or if one has discarded an entry up to `applied_index`.
 bool adopt_forced_recovery(RaftLog& log, const PeerTable& peers, const PeerStatus& status,
-                           std::uint64_t applied_index, bool has_served_senders);
+                           std::uint64_t applied_index, SenderService own_service);
 
 // For an idle replica. Throws std::runtime_error if `log` is of another history than the leader's,
 // or, while all replicas are reachable, than that of most peers which have a log.

@@ -314,6 +314,7 @@ void Replica::copy_leader_state() {
   // Probes that the old leader committed just before it failed may never have been sent.
   farm_.restart_timers(now_ - 2 * get_timing().election_timeout, now_);
   farm_.begin_term(now_);
+  served_senders_ = {};
   leader_ = std::make_unique<Leader>(get_state(), std::move(*copy), farm_, options_, consensus_,
                                      output_, service_time_, now_, unix_time_);
 }
@@ -384,7 +385,8 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                    if (!farm_.record_status(status, now_)) return;
                    if (is_direct) committed_.get_stream().record_status(status, now_);
                    if (!leader_) return;
-                   consensus_.record_sender_service();
+                   if (const auto service = served_senders_.add_sender(status.sender_id, state))
+                     consensus_.record_sender_service(*service);
                    leader_->handle_sender_status(status, now_);
                  },
                  [&](const HandoverReport& handover) {

@@ -11,6 +11,7 @@
 #include "scheduler/leader/leader.h"
 #include "scheduler/recovery/decision_restorer.h"
 #include "scheduler/recovery/recovery_survey.h"
+#include "scheduler/recovery/served_senders.h"
 
 namespace tfb {
 
@@ -140,6 +141,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   std::uint64_t leader_term_ = 0;             // 0 unless this replica may have leader_.
   std::optional<StateCopier> leader_copier_;  // From the start of that term until it has.
   std::unique_ptr<Leader> leader_;
+  ServedSenders served_senders_;  // By leader_.
   bool is_serving_ = false;
   bool is_starting_ = true;  // The nodes may still be connecting to this process.
   TimePoint service_start_time_ = kLongAgo;

@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from cluster_harness import wait_until
 from local_cluster import RECEIVERS, SCHEDULERS
 
@@ -30,7 +31,10 @@ def test_abandoned_recovery_with_a_later_time_ends_no_serving_replica(operator_c
     cluster.wait_for_status(lambda status: status["receivers"]["draining"] == 1)
 
 
-def test_returning_majority_of_an_earlier_recovery_ends_no_serving_replica(operator_cluster):
+@pytest.mark.parametrize("is_paused", [False, True], ids=["killed", "paused"])
+def test_returning_majority_of_an_earlier_recovery_ends_no_serving_replica(
+    operator_cluster, is_paused
+):
     cluster = operator_cluster
     serving, *returning = SCHEDULERS
     for name in SCHEDULERS:
@@ -43,15 +47,23 @@ def test_returning_majority_of_an_earlier_recovery_ends_no_serving_replica(opera
     cluster.wait_for_status(
         lambda status: sum(replica["role"] == "follower" for replica in status["replicas"]) == 1
     )
+    cluster.run_json("run", "start", "--run-id", 2, "--wait", "--timeout", 30)
+    cluster.run_json("run", "stop", "--wait", "--timeout", 30)
     for name in returning:
-        cluster.kill_node(name)
+        if is_paused:
+            cluster.nodes[name].send_signal(signal.SIGSTOP)
+        else:
+            cluster.kill_node(name)
     cluster.run_json("replica", "recover", "--force", "--name", serving)
     cluster.start_node(serving)
     cluster.run_json("drain", RECEIVERS[0], "--timeout", 30)
-    cluster.run_json("run", "start", "--run-id", 1, "--wait", "--timeout", 30)
+    cluster.run_json("run", "start", "--run-id", 3, "--wait", "--timeout", 30)
 
     for name in returning:
-        cluster.start_node(name)
+        if is_paused:
+            cluster.nodes[name].send_signal(signal.SIGCONT)
+        else:
+            cluster.start_node(name)
     wait_until(
         lambda: (
             cluster.nodes[serving].poll() is not None

@@ -136,11 +136,11 @@ TEST_F(CompetingRecoveryTest, RecoveryThatHasLostItsMajorityYieldsToItsReplaceme
 
 class ServingRecoveryTest : public CompetingRecoveryTest {
  protected:
-  void start_serving_replica(ReplicaIndex index) {
+  void start_serving_replica(ReplicaIndex index, SenderService service = SenderService::kSome) {
     get_replica(index).start_process();
     cluster_.run_for(100ms);
     ASSERT_TRUE(get_replica(index).consensus->is_leader());
-    get_replica(index).consensus->record_sender_service();
+    get_replica(index).consensus->record_sender_service(service);
   }
 
   void cut_links_of_replica(ReplicaIndex index) {
@@ -166,8 +166,8 @@ TEST_F(ServingRecoveryTest, ReturningMajorityYieldsToALaterRecoveryThatServesSen
   expect_exit(0);
 }
 
-TEST_F(ServingRecoveryTest, MajorityThatServesSendersOutlastsALaterRecoveryThatDoesToo) {
-  get_replica(0).consensus->record_sender_service();
+TEST_F(ServingRecoveryTest, MajorityThatServesSendersOutlastsALaterRecoveryThatServesFewOfThem) {
+  get_replica(0).consensus->record_sender_service(SenderService::kMajority);
   cluster_.run_for(100ms);
   cut_links_of_replica(2);
   start_serving_replica(2);
@@ -180,6 +180,18 @@ TEST_F(ServingRecoveryTest, MajorityThatServesSendersOutlastsALaterRecoveryThatD
   EXPECT_NO_THROW(cluster_.run_for(500ms));
   cluster_.heal_links();
   expect_exit(2);
+}
+
+TEST_F(ServingRecoveryTest, CutOffMajorityYieldsToALaterRecoveryThatHasServedMostSenders) {
+  get_replica(0).consensus->record_sender_service(SenderService::kMajority);
+  cluster_.run_for(100ms);
+  cut_links_of_replica(2);
+  start_serving_replica(2, SenderService::kMajority);
+  cluster_.set_link_cut(0, 2, false);
+  cluster_.set_link_cut(1, 2, false);
+  EXPECT_NO_THROW(cluster_.run_for(500ms));
+  cluster_.heal_links();
+  expect_exit(0);
 }
 
 // Both lead the same term, which the simulated cluster does not allow, so the test drives them.
