@@ -12,6 +12,6 @@ after it has closed the deleted one. If no readout has the deleted file open aft
 pieces need their space only once. The transport is therefore destroyed first: a thread that read a freed range would send zeros.
 
 **Cost.** Such a file has no huge pages. While a readout keeps the deleted file open, the pieces need space twice, and the sender exits
-if it cannot reserve the rest; the pieces are then in the new file. If they do not fit twice, [they are lost](deleted-buffer-without-spare-space.md).
+if it cannot reserve the rest; the pieces are then in the new file. If they do not fit twice, [they were lost](deleted-buffer-without-spare-space.md).
 
 **Tests.** `test_deleted_buffer_is_restored_if_only_one_buffer_fits`, also with pieces that do not fit twice.

@@ -1,8 +1,8 @@
-# Open: a sender with a deleted buffer still loses its pieces on a nearly full file system
+# A sender with a deleted buffer lost its pieces on a nearly full file system
 
 **Found by.** An independent tester, a model, in [the fix of the general case](deleted-buffer-needs-double-space.md).
 
-**Symptom.** After `pieces.buffer` is deleted, the sender exits with "pwrite: No space left on device", and all held pieces are gone.
+**Symptom.** After `pieces.buffer` was deleted, the sender exited with "pwrite: No space left on device", and all held pieces were gone.
 
 | Case | Runs |
 |---|---|
@@ -11,9 +11,18 @@
 
 The receivers' buffers were lost as well, so the second case lost 69 saved frames.
 
-**Cause.** The sender frees the deleted file's region only if no readout has it open, and those two calls do not report the deletion. The
-likely cause of the second case is that the 8 MB of tables need their space twice, because only the region is freed.
+**Cause.** The sender began a copy that could not fit. In the second case, the tables and the current 1 MB of the move needed their space twice.
 
-**Fix.** None yet. Try to keep serving from the deleted file until the copy fits, and to report the deletion in every call of the producer.
+**Fix.** While the pieces fit only in the deleted file's space and a readout has that open, the sender tells the readout and goes on serving from
+the deleted file. The move passes each part, the tables too, through memory: it frees the part before it writes it, so it needs no free space.
+A sender that must stop moves the pieces although the readout has the file open. That readout can publish nothing there any more.
 
-**Tests.** None.
+| Rejected | Why |
+|---|---|
+| Wait for the readout without serving | No run can start without the sender, so a readout that polls `get_run` would never publish and notice. |
+| Let `poll_events` and `get_run` raise | Programs that follow the manual do not expect that. |
+
+**Cost.** Until the readout closes the file, a kill of the sender loses the pieces. A readout that writes to its region after a stop's move can
+get SIGBUS on the full file system.
+
+**Tests.** `test_deleted_buffer_with_a_full_ring_is_restored_on_a_full_file_system`.

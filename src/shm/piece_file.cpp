@@ -260,30 +260,55 @@ void carry_over_events(const MappedFile& previous_file, const MappedFile& next_f
 
 void free_range(const MappedFile& file, const std::uint8_t* begin, const std::uint8_t* end) {
   if (begin >= end) return;
+  // A hole frees the file's last, partial page only if it extends beyond it.
+  const bool is_at_end = file.get_offset(end) == file.get_bytes().size();
   fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-            static_cast<off_t>(file.get_offset(begin)), end - begin);
+            static_cast<off_t>(file.get_offset(begin)),
+            end - begin + static_cast<off_t>(is_at_end ? kPageBytes : 0));
 }
 
-// Frees the region of `file` while it is copied, so that the payloads never need space twice.
-void move_payloads(const MappedFile& file, const PieceLayout& layout, int destination) {
-  constexpr std::ptrdiff_t kStepBytes = 1 << 20;
-  std::vector<ByteView> payloads = list_held_payloads(layout);
-  std::ranges::sort(payloads, {}, &ByteView::data);
-  const std::uint8_t* const region = layout.region.data();
-  const std::uint8_t* position = region;  // Pieces can share their bytes.
-  for (const ByteView payload : payloads) {
-    free_range(file, position, payload.data());
-    position = std::max(position, payload.data() + payload.size());
+// Ascending and disjoint, and in whole pages, which are the unit of a file's space.
+std::vector<ByteView> list_restored_ranges(const MappedFile& file, const PieceLayout& layout) {
+  std::vector<ByteView> parts = list_table_ranges(file, layout);
+  std::ranges::copy(list_held_payloads(layout), std::back_inserter(parts));
+  std::ranges::sort(parts, {}, &ByteView::data);
+  const ByteView bytes = file.get_bytes();
+  std::vector<ByteView> ranges;
+  std::uint64_t end = 0;
+  for (const ByteView part : parts) {
+    if (part.empty()) continue;
+    const std::uint64_t offset = part.data() - bytes.data();
+    const std::uint64_t begin = std::max(end, offset / kPageBytes * kPageBytes);
+    end = std::max(end, std::min(round_up(offset + part.size(), kPageBytes), bytes.size()));
+    if (begin < end) ranges.push_back(bytes.subspan(begin, end - begin));
   }
-  free_range(file, position, region + layout.region.size());
-  position = region;
-  for (const ByteView payload : payloads) {
-    const std::uint8_t* const end = payload.data() + payload.size();
-    for (position = std::max(position, payload.data()); position < end;) {
-      const ByteView part(position, position + std::min(end - position, kStepBytes));
-      write_at_offset(destination, file.get_offset(position), part);
-      position += part.size();
-      free_range(file, region, position);
+  return ranges;
+}
+
+std::uint64_t get_available_bytes(const MappedFile& file) {
+  std::filesystem::path directory = absolute(file.get_path());
+  while (!exists(directory)) directory = directory.parent_path();
+  return space(directory).available;
+}
+
+// Frees each part of `file` before it writes that part, so that nothing needs its space twice.
+void move_file_ranges(const MappedFile& file, std::span<const ByteView> ranges, int destination) {
+  constexpr std::ptrdiff_t kStepBytes = 2 << 20;  // A huge page.
+  const ByteView bytes = file.get_bytes();
+  const std::uint8_t* position = bytes.data();
+  for (const ByteView range : ranges) {
+    free_range(file, position, range.data());
+    position = range.data() + range.size();
+  }
+  free_range(file, position, bytes.data() + bytes.size());
+  Bytes part;
+  for (const ByteView range : ranges) {
+    const std::uint8_t* const end = range.data() + range.size();
+    for (position = range.data(); position < end; position += part.size()) {
+      const std::ptrdiff_t offset = position - bytes.data();
+      part.assign(position, position + std::min(end - position, kStepBytes - offset % kStepBytes));
+      free_range(file, bytes.data(), position + part.size());
+      write_at_offset(destination, offset, part);
     }
   }
 }
@@ -293,14 +318,11 @@ void restore_sparse_buffer(const MappedFile& deleted_file, const PieceLayout& la
   const auto is_in_use = [&] { return deleted_file.is_locked_elsewhere(kProducerLockOffset); };
   const bool is_renamed = has_link(deleted_file);
   if (!is_renamed) wait_for_clients(is_in_use);
+  const std::vector<ByteView> ranges = list_restored_ranges(deleted_file, layout);
+  const bool is_copied = is_renamed || (is_in_use() && !is_restoration_blocked(deleted_file));
   create_file_atomically(deleted_file.get_path(), [&](int descriptor, const auto& path) {
     resize_file(path, deleted_file.get_bytes().size());
-    if (is_renamed || is_in_use()) {
-      copy_file_ranges(deleted_file, list_held_payloads(layout), descriptor);
-    } else {
-      move_payloads(deleted_file, layout, descriptor);
-    }
-    copy_file_ranges(deleted_file, list_table_ranges(deleted_file, layout), descriptor);
+    (is_copied ? copy_file_ranges : move_file_ranges)(deleted_file, ranges, descriptor);
   });
 }
 
@@ -355,14 +377,21 @@ void free_unused_region(const MappedFile& file) noexcept {
   }
 }
 
+bool is_restoration_blocked(const MappedFile& deleted_file) {
+  if (has_link(deleted_file) || !deleted_file.is_locked_elsewhere(kProducerLockOffset))
+    return false;
+  std::uint64_t size_bytes = 0;
+  for (const ByteView range : list_restored_ranges(deleted_file, PieceLayout(deleted_file)))
+    size_bytes += round_up(range.size(), kPageBytes);
+  return size_bytes > get_available_bytes(deleted_file);
+}
+
 void restore_piece_buffer(const MappedFile& deleted_file) {
   const PieceLayout layout(deleted_file);
   layout.sender->file_id.store(0);  // No piece is released during this copy.
-  if (space(absolute(deleted_file.get_path()).parent_path()).available <
-      deleted_file.get_bytes().size())
+  if (get_available_bytes(deleted_file) < deleted_file.get_bytes().size())
     return restore_sparse_buffer(deleted_file, layout);
-  std::vector<ByteView> ranges = list_table_ranges(deleted_file, layout);
-  std::ranges::copy(list_held_payloads(layout), std::back_inserter(ranges));
+  const std::vector<ByteView> ranges = list_restored_ranges(deleted_file, layout);
   create_buffer(deleted_file.get_path(), get_buffer_header(deleted_file),
                 [&](const MappedFile& file) {
                   copy_file_ranges(deleted_file, ranges, file.get_descriptor());

@@ -33,7 +33,11 @@ bool announce_replacement(const MappedFile& file);
 // has it open through another descriptor. A readout's forked child may still have it mapped.
 void free_unused_region(const MappedFile& file) noexcept;
 
-// Creates a deleted buffer again, with its unreleased pieces.
+// True if the unreleased pieces have no space beside the deleted file, which a readout has open.
+bool is_restoration_blocked(const MappedFile& deleted_file);
+
+// Creates a deleted buffer again, with its unreleased pieces. If is_restoration_blocked, the
+// readout's mapping loses its content.
 void restore_piece_buffer(const MappedFile& deleted_file);
 
 }  // namespace tfb

@@ -126,6 +126,7 @@ class PieceStore::Implementation {
   }
 
   ~Implementation() {
+    if (is_restored_) return;  // An access to a freed page would need space again.
     layout_.sender->file_id.store(0);
     notify_producer();
   }
@@ -295,7 +296,17 @@ class PieceStore::Implementation {
     if (!exists(directory / StateFile::kName)) {
       StateFile(directory / StateFile::kName).store_state(state_file.load_state());
     }
-    if (!exists(file_.get_path())) restore_piece_buffer(file_);
+    if (exists(file_.get_path())) return;
+    is_restored_ = true;
+    restore_piece_buffer(file_);
+  }
+
+  bool prepare_restoration() {
+    if (file_.is_deleted() && !layout_.sender->is_being_replaced()) {
+      announce_replacement(file_);
+      notifier_.send_signal();
+    }
+    return exists(file_.get_path()) || !is_restoration_blocked(file_);
   }
 
   StateFile state_file;
@@ -459,6 +470,7 @@ class PieceStore::Implementation {
   ProducerClock producer_clock_;
   MappingLimiter mapping_limiter_;
   std::atomic<bool> has_any_mismatch_;
+  bool is_restored_ = false;  // The content of file_ is in a new file.
   // By descriptor index; grows to the highest one in use, without moving the segments.
   ChunkedVector<Piece> pieces_;
   std::vector<Publication> scanned_pieces_;
@@ -521,6 +533,7 @@ bool PieceStore::has_producer() const {
 }
 
 bool PieceStore::has_deleted_files() const { return implementation_->has_deleted_files(); }
+bool PieceStore::prepare_restoration() { return implementation_->prepare_restoration(); }
 void PieceStore::restore_deleted_files() { implementation_->restore_deleted_files(); }
 std::uint64_t PieceStore::get_invalid_descriptor_count() const {
   return implementation_->invalid_descriptor_count;

@@ -79,6 +79,9 @@ class PieceStore {
   bool may_have_lost_state() const;
 
   bool has_deleted_files() const;
+  // Asks the producer to close a deleted buffer. Returns false while the pieces have no space
+  // until it does. The store stays usable.
+  bool prepare_restoration();
   // Writes the deleted files again, and tells the producer. No thread may read a piece any longer,
   // and only destruction may follow.
   void restore_deleted_files();

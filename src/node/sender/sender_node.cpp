@@ -98,7 +98,14 @@ class SenderNode final : SenderOutput {
   bool has_deleted_files() {
     if (loop_.get_time() - file_check_time_ < kFileCheckPeriod) return false;
     file_check_time_ = loop_.get_time();
-    return std::exchange(had_deleted_files_, store_.has_deleted_files()) && had_deleted_files_;
+    if (!std::exchange(had_deleted_files_, store_.has_deleted_files()) || !had_deleted_files_)
+      return false;
+    if (store_.prepare_restoration()) return true;
+    // It serves the pieces from the deleted file meanwhile.
+    if (!std::exchange(is_restoration_deferred_, true))
+      log_error("restoration_deferred",
+                {{"data_directory", context_.node.data_directory.string()}});
+    return false;
   }
 
   void check_readout() {
@@ -186,6 +193,7 @@ class SenderNode final : SenderOutput {
   TimePoint file_check_time_ = kLongAgo;
   TimePoint readout_check_time_ = kLongAgo;
   bool had_deleted_files_ = false;
+  bool is_restoration_deferred_ = false;
   bool has_readout_ = false;
 };
 

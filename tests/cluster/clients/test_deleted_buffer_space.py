@@ -1,6 +1,9 @@
 """The restoration of a deleted pieces.buffer that fills over half of its file system."""
 
+import os
+import shutil
 import subprocess
+import time
 
 import pytest
 from cluster_harness import wait_until
@@ -14,10 +17,10 @@ FRAME_COUNT = 4
 
 
 @run_on_isolated_host
-def deliver_pieces_of_a_deleted_buffer(directory, piece_bytes):
+def deliver_pieces_of_a_deleted_buffer(directory, piece_bytes, is_open, is_full):
     cluster = LocalCluster(directory)
     cluster.replace_in_cluster_file("buffer_bytes = 2_000_000", "buffer_bytes = 40_000_000")
-    cluster.replace_in_cluster_file("slot_bytes = 4096", "slot_bytes = 9_100_000")
+    cluster.replace_in_cluster_file("slot_bytes = 4096", "slot_bytes = 10_000_000")
     cluster.replace_in_cluster_file("slot_count = 64", "slot_count = 2")
     data_directory = cluster.get_data_directory(SENDERS[0])
     data_directory.mkdir(parents=True)
@@ -31,11 +34,18 @@ def deliver_pieces_of_a_deleted_buffer(directory, piece_bytes):
             assert producer.publish_loan(1, frame_id, loan)
         assert wait_for_outcomes(producers[0], 1) == {frame_id: "saved"}
     del loan
-    for producer in producers:
-        producer.close()
+    if not is_open:
+        producers[0].close()
+    if is_full:
+        with (data_directory / "filler").open("wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(data_directory).free)
 
     buffer = data_directory / "pieces.buffer"
     buffer.unlink()
+    if is_open:
+        time.sleep(4)  # Longer than the sender waits for a readout.
+    for producer in producers:
+        producer.close()
     wait_until(lambda: buffer.exists() or cluster.nodes[SENDERS[0]].poll() is not None)
     with open_producer(cluster, SENDERS[0]) as producer:
         assert len(producer.get_held_pieces()) == FRAME_COUNT
@@ -56,4 +66,13 @@ def deliver_pieces_of_a_deleted_buffer(directory, piece_bytes):
 # The larger pieces do not fit beside the deleted buffer either.
 @pytest.mark.parametrize("piece_bytes", [300, 9_000_000])
 def test_deleted_buffer_is_restored_if_only_one_buffer_fits(tmp_path, piece_bytes):
-    deliver_pieces_of_a_deleted_buffer(directory=tmp_path, piece_bytes=piece_bytes)
+    deliver_pieces_of_a_deleted_buffer(
+        directory=tmp_path, piece_bytes=piece_bytes, is_open=False, is_full=False
+    )
+
+
+@pytest.mark.parametrize("is_open", [False, True], ids=["closed", "idle_readout"])
+def test_deleted_buffer_with_a_full_ring_is_restored_on_a_full_file_system(tmp_path, is_open):
+    deliver_pieces_of_a_deleted_buffer(
+        directory=tmp_path, piece_bytes=9_990_000, is_open=is_open, is_full=True
+    )
