@@ -5,6 +5,14 @@
 namespace tfb {
 
 void Transition::upgrade_version4_runs() {
+  // A retired receiver has not registered since, so it may still have copies that the log lacks.
+  for (ReceiverRecord& receiver : state_.receivers) {
+    if (receiver.is_retired && receiver.retirement_position == 0)
+      receiver.retirement_position = position_;
+  }
+  for (const PartitionState& partition : state_.partitions) {
+    if (!partition.run.is_active()) record_run_receivers(partition);
+  }
   if (state_.listed_sender_count == 0) return;  // Version 1 has no sender list.
   for (ReceiverRecord& receiver : state_.receivers) {
     if (receiver.is_assigned && !receiver.is_selected && !receiver.next_partition_index)

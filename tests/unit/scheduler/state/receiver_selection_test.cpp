@@ -77,6 +77,22 @@ TEST_F(ReceiverSelectionTest, UnassignmentOfFormat4OutlastsAnotherRun) {
   EXPECT_EQ(get_run_id(kSharedId), 0);
 }
 
+TEST_F(ReceiverSelectionTest, SnapshotOfFormat4GetsTheRetirementsAndTheReceiversOfStoppedRuns) {
+  begin_cluster(4);
+  const ReceiverRecord& owner = state_.receivers[0];
+  apply(AssignFrame{{1, 0}, ReceiverId{0}, owner.incarnation, 1, UINT64_MAX, 64, 64});
+  apply(SaveFrame{{1, 0}, state_.frames.at({1, 0}).attempt});
+  apply(RunChanged{{.run_id = 1, .state = RunState::kStopping, .end_frame_id = 1}});
+  apply(RunChanged{{.run_id = 1}});
+  apply(ReceiverChanged{kSharedId, false, /*is_retired=*/true, 1});
+  state_.receivers[1].retirement_position = 0;  // The snapshot lacks it.
+  const LogPosition position = state_.position;
+  format_version_ = kStateFormatVersion;
+  apply(BeginTerm{.term = 1, .epoch_id = EpochId{1}, .base_state = encode(state_)});
+  EXPECT_GT(state_.receivers[1].retirement_position, position);
+  EXPECT_EQ(state_.receivers[0].stopped_run_ids, std::vector<RunId>{1});
+}
+
 TEST_F(ReceiverSelectionTest, AssignmentEndsAnUnassignment) {
   begin_cluster();
   apply(AssignReceivers{1, {kSharedId}});
