@@ -249,7 +249,10 @@ class SlotHolder {
     frame.run_id_ = header.run_id;
     frame.frame_id_ = header.frame_id;
     frame.pieces_ = std::move(*pieces);
-    frame.is_possible_redelivery_ = slot.is_possible_redelivery.load() != 0;
+    const std::chrono::seconds redelivery_time(buffer_.get_layout().redelivery_time_s->load());
+    frame.is_possible_redelivery_ =
+        slot.is_possible_redelivery.load() != 0 ||
+        (redelivery_time != 0s && held.acquisition_time >= TimePoint(redelivery_time));
     return frame;
   }
 

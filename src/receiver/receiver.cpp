@@ -18,6 +18,7 @@
 #include "receiver/speed_meter.h"
 #include "receiver/view_assembler.h"
 #include "receiver/view_journal.h"
+#include "receiver/view_validity.h"
 
 namespace tfb {
 
@@ -40,6 +41,7 @@ class Receiver::Implementation {
 
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
     assembler_.discard_parts(replica);
+    validity_.set_replica_connected(replica, is_connected);
     // If the leader has seen the close, it sends a probe through the other replicas.
     if (!is_connected) return;
     const LogPoint point = get_latest_point();
@@ -130,6 +132,7 @@ class Receiver::Implementation {
     const ReceiverView* view = assembler_.add_part(std::move(part));
     if (view == nullptr || !is_complete) return view != nullptr;
     queues_.record_view(view->timestamp, now);
+    validity_.record_view();
     if (view->position > view_.position) receive_view(*view, now);
     return true;
   }
@@ -203,6 +206,7 @@ class Receiver::Implementation {
 
   void advance_time(TimePoint now) {
     if (has_left_) return;
+    if (const auto end_time = validity_.advance_time(now)) output_.set_redelivery_time(*end_time);
     if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
     deliverer_.count_losses(watchdog_, now);
     allocator_.execute_verdicts();
@@ -431,6 +435,7 @@ class Receiver::Implementation {
   BackupTable backups_{options_.sender_count, journal_.get_record(), output_};
   RunTracker runs_{options_.sender_names, claims_, output_};
   OfferLease lease_{options_.profile.retire_after};
+  ViewValidity validity_;
   bool has_requested_removal_ = false;
   bool has_left_ = false;
   std::string copy_address_;
@@ -463,6 +468,7 @@ void Receiver::set_replica_connected(ReplicaIndex replica, bool is_connected) {
 
 void Receiver::receive_view(ReceiverView view, TimePoint now) {
   implementation_->queues_.record_view(view.timestamp, now);
+  implementation_->validity_.record_view();
   implementation_->receive_view(std::move(view), now);
 }
 

@@ -46,6 +46,9 @@ class ReceiverOutput : public BackupOutput {
   // No worker acquires a frame from `deadline` on, even if this process does not run then. The
   // offers resume with a later deadline. Without a call, it is kNever.
   virtual void set_offer_deadline(TimePoint /*deadline*/) {}
+  // Every frame that a worker acquires from `time` on is a possible redelivery, even if this
+  // process does not run then.
+  virtual void set_redelivery_time(TimePoint /*time*/) {}
   // Replaces the table that the workers read.
   virtual void publish_runs(const RunTable& /*table*/) {}
   // Marks a slot, which is neither offered nor held, as empty.

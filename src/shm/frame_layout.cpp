@@ -15,10 +15,10 @@ namespace {
 
 static_assert(sizeof(SlotHeader) == 128);
 constexpr std::uint64_t kSlotsOffset = round_up(sizeof(BufferHeader) + 1, sizeof(SlotHeader));
+constexpr std::uint64_t kRedeliveryTimeOffset = 92;
 constexpr std::uint64_t kRunTableChecksumOffset = 96;
 constexpr std::uint64_t kOfferDeadlineOffset = 104;
-static_assert(sizeof(BufferHeader) < kRunTableChecksumOffset &&
-              kOfferDeadlineOffset < kOwnerOffset);
+static_assert(sizeof(BufferHeader) < kRedeliveryTimeOffset && kOfferDeadlineOffset < kOwnerOffset);
 
 // In the first dimension of version 3: the second is buffer_bytes, not slot_bytes.
 constexpr std::uint64_t kSharedRegionFlag = std::uint64_t{1} << 32;
@@ -108,6 +108,7 @@ FrameLayout::FrameLayout(const MappedFile& file) {
   is_resized = file.get_array<Shared<std::uint8_t>>(sizeof(BufferHeader), 1).data();
   run_table_checksum = file.get_array<Shared<std::uint64_t>>(kRunTableChecksumOffset, 1).data();
   offer_deadline = file.get_array<Shared<std::int64_t>>(kOfferDeadlineOffset, 1).data();
+  redelivery_time_s = file.get_array<Shared<std::uint32_t>>(kRedeliveryTimeOffset, 1).data();
   slots = file.get_array<SlotHeader>(kSlotsOffset, dimensions.slot_count);
   if (needs_version3(dimensions)) {
     const std::uint64_t offset = get_offers_offset(dimensions);

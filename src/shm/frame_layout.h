@@ -141,6 +141,9 @@ struct FrameLayout {
   Shared<std::uint64_t>* run_table_checksum = nullptr;  // See run_table_file.h.
   // In nanoseconds of the MachineClock. No offer is valid from then on; 0 means no deadline.
   Shared<std::int64_t>* offer_deadline = nullptr;
+  // In seconds of the MachineClock. A frame that is acquired from then on is a possible redelivery;
+  // 0 means no such time.
+  Shared<std::uint32_t>* redelivery_time_s = nullptr;
   std::span<SlotHeader> slots;
   std::optional<OfferQueue> offers;  // From version 3 on.
   std::span<PieceEntry> tables;

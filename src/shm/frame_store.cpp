@@ -76,6 +76,7 @@ class FrameStore::Implementation {
         worker_notifier_(Notifier::create_pipe(options.data_directory / kWorkerNotifierName)) {
     check_invariant(file.try_lock(process_token_), "the process token is unique");
     layout.offer_deadline->store(0);
+    layout.redelivery_time_s->store(0);
     if ((std::max(options.slot_bytes, options.buffer_bytes) >= kMinPrefaultSlotBytes ||
          options.prefaults_small_slots) &&
         !is_sync_required) {
@@ -154,6 +155,12 @@ class FrameStore::Implementation {
             : std::max(clock_.convert_to_machine_time(deadline).time_since_epoch(), 1ns).count());
     enforce_offer_deadline();
     signal_open_offers();
+  }
+
+  void set_redelivery_time(TimePoint time) const {
+    const auto time_s = std::chrono::ceil<std::chrono::seconds>(
+        clock_.convert_to_machine_time(time).time_since_epoch());
+    layout.redelivery_time_s->store(static_cast<std::uint32_t>(std::max(time_s, 1s).count()));
   }
 
   void publish_runs(const RunTable& table) {
@@ -363,6 +370,7 @@ void FrameStore::offer_slot(SlotIndex slot_index, bool is_possible_redelivery) {
 bool FrameStore::withdraw_slot(SlotIndex slot_index) {
   return implementation_->deliveries.withdraw_slot(slot_index);
 }
+void FrameStore::set_redelivery_time(TimePoint time) { implementation_->set_redelivery_time(time); }
 void FrameStore::set_offer_deadline(TimePoint deadline) {
   implementation_->set_offer_deadline(deadline);
 }

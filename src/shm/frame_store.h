@@ -75,8 +75,9 @@ class FrameStore {
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery);
   // Returns false if a worker has acquired the slot; a SlotEvent then follows.
   [[nodiscard]] bool withdraw_slot(SlotIndex slot_index);
-  // See ReceiverOutput for these two. If the table cannot be written, poll_events tries again.
+  // See ReceiverOutput for these three. If the table cannot be written, poll_events tries again.
   void set_offer_deadline(TimePoint deadline);
+  void set_redelivery_time(TimePoint time);
   void publish_runs(const RunTable& table);
   void clear_slot(SlotIndex slot_index);
   // Blocks until a sealed slot is in a synced recording in `directory`, and returns the file's

@@ -260,6 +260,7 @@ class ReceiverNode final : ReceiverOutput {
     return store_.withdraw_slot(slot_index);
   }
   void set_offer_deadline(TimePoint deadline) override { store_.set_offer_deadline(deadline); }
+  void set_redelivery_time(TimePoint time) override { store_.set_redelivery_time(time); }
   void publish_runs(const RunTable& table) override { store_.publish_runs(table); }
   void clear_slot(SlotIndex slot_index) override {
     slot_writer_.cancel_quarantine(slot_index);

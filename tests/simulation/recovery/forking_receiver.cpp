@@ -110,6 +110,7 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
 
   void publish_runs(const RunTable& table) override { host_.run_ends.record_table(table); }
   void set_offer_deadline(TimePoint deadline) override { offer_deadline_ = deadline; }
+  void set_redelivery_time(TimePoint time) override { redelivery_time_ = time; }
 
   // A frame is reconstructed in one step, at the end of each processing time.
   void run_worker() {
@@ -117,7 +118,8 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
       const auto [slot_index, is_marked] = offers_.front();
       offers_.pop_front();
       ForkingReceiver::Slot& slot = host_.slots.at(slot_index);
-      cluster_.checker.record_delivery(host_, slot.copy, is_marked);
+      cluster_.checker.record_delivery(host_, slot.copy,
+                                       is_marked || get_local_time() >= redelivery_time_);
       check_run_table(slot.copy);
       slot.is_released = true;
       receiver_.release_slot(slot_index);
@@ -276,6 +278,7 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
   std::map<FrameKey, Extent> listed_extents_;       // The same.
   std::deque<std::pair<SlotIndex, bool>> offers_;
   TimePoint offer_deadline_ = kNever;
+  TimePoint redelivery_time_ = kNever;
 };
 
 }  // namespace

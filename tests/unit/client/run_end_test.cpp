@@ -142,6 +142,16 @@ TEST_F(FrameBufferTest, OfferEndsAtItsDeadlineWithoutTheReceiverAndResumesWithAL
   EXPECT_FALSE(consumer->acquire_frame(0s).value().is_possible_redelivery());
 }
 
+TEST_F(FrameBufferTest, FrameIsAPossibleRedeliveryIfItIsAcquiredAfterTheRedeliveryTime) {
+  offer_frame(0, 10);
+  offer_frame(1, 11);
+  store->set_redelivery_time(std::chrono::steady_clock::now() - 1s);
+  const AcquiredFrame first = consumer->acquire_frame(0s).value();
+  EXPECT_TRUE(first.is_possible_redelivery());
+  store->set_redelivery_time(std::chrono::steady_clock::now() + 1h);
+  EXPECT_FALSE(consumer->acquire_frame(0s).value().is_possible_redelivery());
+}
+
 TEST_F(RunEndTest, RunEndsOnAFullFileSystem) {
   publish_runs({{1}});
   process_frame(*consumer, 10);

@@ -1,0 +1,22 @@
+# A receiver that missed a recovery delivered a frame a second time, unmarked
+
+**Found by:** an independent tester, a model, in 3 of 3 runs.
+
+**How it showed:** A receiver was cut off during a forced recovery, which delivered its frames elsewhere, marked. Its own worker then acquired them
+without a mark.
+
+**Cause:** The mark was fixed when the offer was made, and an offer outlives the view that justifies it.
+
+**Fix:** The frame buffer has a time from which every acquired frame is marked. The receiver keeps it 3 s ahead while it has a connection to a
+replica. After the last one closes, it is 1 s ahead until the next view. The worker compares it with the clock, so a paused receiver's frames are
+marked too. A forced recovery waits 3 s for an absent receiver, and an operator has stopped the replicas before that.
+
+| Rejected | Why |
+|---|---|
+| End the offers, like a job's lease | Workers would idle in every scheduler outage. |
+| A lease that the log renews | A command per second for each of 1,400 receivers. |
+
+**Cost:** Frames that are acquired in an outage of all replicas, or from a paused receiver, are marked although they are delivered once.
+A frame that the worker has acquired before that time is its first delivery. Clients of earlier releases ignore the field.
+
+**Tests:** `CutOffOwnerTest` and `FrameBufferTest.FrameIsAPossibleRedeliveryIfItIsAcquiredAfterTheRedeliveryTime`.
