@@ -20,5 +20,12 @@ Equal checksums of two senders' pieces are no evidence either: empty and dark pi
 was moved within its file system, proves its owner, so every upgrade with held pieces would need that step, and would block its ring without
 it. Instead the sender logs `buffer_owner_assumed` when it takes over such a file with pieces. A worker sees only a possible redelivery.
 
+**Other defaults were considered.** Each acts alike in the two clusters above, so it only moves the loss to the one that did nothing wrong:
+
+| Default for an ownerless buffer | Result in a correct upgrade |
+|---|---|
+| Serve a piece only for a frame with a digest, and write the others to files | No frame of release 0.2.0 has a digest once its receiver has lost it, so exactly the last copies would be withheld. |
+| Refuse to start until the owner is declared | The documented upgrade fails on every sender with held pieces. An operator who has mixed up the files declares the wrong owner too. |
+
 **Test:** `PieceBufferTest.BufferWithoutAnOwnerBelongsToTheSenderOfItsDirectory` fixes the choice. No expected failure can exist, because the
 right and the wrong case have the same input.

@@ -28,12 +28,7 @@ has the same digest, so it is attached or deleted when it returns.
 **Cost:** One more round trip in a restoration that has frames in transfer. A connected sender that does not answer delays it by up to
 3 s after a forced recovery, and by 0.5 s otherwise. Frames that were sent but not saved are now delivered, marked; they were `unknown`.
 
-The second delivery can be unmarked, as an independent tester, a model, showed in 3 of 3 runs. A receiver that is only cut off keeps its
-offer, so its worker can get the frame without a mark after the marked delivery elsewhere. Before the fix, that frame was delivered once,
-but was lost if the receiver was destroyed (3 of 3). A frame whose save the senders know already had this unmarked delivery.
-
-**Still open:** If one of the frame's senders is absent too, the others release their pieces as `unknown`. They cannot wait: the absent one
-may never return, and one held piece stops a ring. A sender lists at most 4,096 pieces, and only those whose attempt its journal has.
+That fix left [an unmarked second delivery](cut-off-receiver-delivers-unmarked.md), and the case of [an absent sender](absent-sender-and-receiver.md).
 
 **Tests:** `UnrecordedSaveTest`. The recovery profiles of the simulator accept such a save only if its digest is that of the sent pieces of
-all senders of one published frame, none of which has reported a drop. `SenderTest.KnownIssueSentPieceIsReleasedIfTheReceiverAndAnotherSenderAreAbsent` is the expected failure for the rest.
+all senders of one published frame, none of which has reported a drop.

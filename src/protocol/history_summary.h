@@ -28,6 +28,13 @@ struct FrameIdentity {
   FrameDigest frame_digest{};
 };
 
+// Frames that may have been saved, and whose pieces a restoration could not ask every sender for.
+struct UnverifiedFrames {
+  RunId run_id = 0;
+  RunUid run_uid{};
+  FrameRange range;
+};
+
 // For two frames with one key and run_uid. One from format version 3 or earlier may have no digest.
 constexpr bool are_different_frames(FrameDigest left, FrameDigest right) {
   return left != right && left != FrameDigest{} && right != FrameDigest{};

@@ -280,6 +280,12 @@ struct PiecesReleased {
   FrameKey key;
 };
 
+// Withdraws PiecesReleased, which `sender_id` has learned of late and has not applied.
+struct PiecesRetained {
+  FrameKey key;
+  SenderId sender_id{};
+};
+
 // The last record of every frame in `range`: a recovery has lost their outcomes or releases.
 struct FrameRecordsLost {
   static constexpr std::size_t kVersion3FieldCount = 3;
@@ -330,7 +336,7 @@ using LedgerEvent =
                  OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
                  BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned,
                  PiecesDiscarded, FrameRecordsLost, FramesInherited, RunEndChanged, OutageObserved,
-                 CopyQuarantined, SendersChanged>;
+                 CopyQuarantined, SendersChanged, PiecesRetained>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

@@ -138,6 +138,8 @@ struct SenderStatus {
   std::chrono::microseconds batch_gap_pause_duration{};
   std::optional<FrameId> declared_last_frame_id;  // By the readout, for run_id.
   OmissionCounts omissions;
+  // It holds their pieces, because it has learned of their release late. See RetainPieces.
+  std::vector<FrameKey> retained_frames;
 };
 
 enum class SlotStatus : std::uint8_t {
@@ -350,6 +352,7 @@ struct SenderSnapshot {
   std::uint32_t part_index = 0;
   bool is_last_part = true;
   std::vector<FrameKey> changed_keys;  // What the earlier parts say about these frames is void.
+  std::vector<UnverifiedFrames> unverified_frames;  // As in DecisionLoss.
 };
 
 // The process that has this name is alive, so the one that asked for it must exit.

@@ -22,6 +22,7 @@ struct SummaryPart {
 // Asks for the pieces that may complete a frame whose save no sender has recorded.
 struct SentPieceRequest {
   std::uint64_t request_id = 0;
+  FrameKey first_key;
 };
 
 // A held piece that has been sent completely, and has no outcome.
@@ -35,7 +36,7 @@ struct SentPiece {
 struct SentPieceReply {
   std::uint64_t request_id = 0;
   std::string sender_name;
-  std::vector<SentPiece> pieces;  // Ascending, and at most kMaxPartFrameCount.
+  std::vector<SentPiece> pieces;  // Ascending. More may follow only after kMaxPartFrameCount.
 };
 
 class SummarySplitter {

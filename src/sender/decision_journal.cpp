@@ -107,6 +107,28 @@ std::vector<FrameIdentity> DecisionJournal::list_conflicting_frames(
   return frames;
 }
 
+std::vector<FrameIdentity> DecisionJournal::list_unverified_frames(
+    const SenderSnapshot& snapshot) const {
+  const HistorySummary& summary = get_summary();
+  std::vector<FrameIdentity> frames;
+  for (const auto& [run_id, run_uid, range] : snapshot.unverified_frames) {
+    if (summary.runs.get_run_uid(run_id) != run_uid) continue;
+    const FrameKey first{run_id, range.first};
+    const FrameKey last{run_id, range.last};
+    for (auto entry = summary.assigned_frames.lower_bound(first);
+         entry != summary.assigned_frames.end() && entry->first <= last; ++entry) {
+      frames.push_back({entry->first, run_uid});
+    }
+    // This sender knows of the save, but the others have only files. A late frame is from a
+    // snapshot that has had this range.
+    for (auto entry = summary.unreleased_frames.lower_bound(first);
+         entry != summary.unreleased_frames.end() && entry->first <= last; ++entry) {
+      if (!entry->second.is_late) frames.push_back({entry->first, run_uid});
+    }
+  }
+  return frames;
+}
+
 std::vector<RunId> DecisionJournal::list_replaced_runs(const SenderSnapshot& snapshot) const {
   std::vector<RunId> run_ids;
   for (const RunHistory::Entry& entry : snapshot.summary.runs.entries) {

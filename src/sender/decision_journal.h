@@ -16,6 +16,8 @@ class DecisionJournal {
   bool can_follow(const SenderSnapshot& snapshot) const;
   // The recorded frames that are unreleased, and that the snapshot's log cannot list.
   std::vector<FrameIdentity> list_conflicting_frames(const SenderSnapshot& snapshot) const;
+  // Those of SenderSnapshot::unverified_frames of which it has an attempt or a save. No digests.
+  std::vector<FrameIdentity> list_unverified_frames(const SenderSnapshot& snapshot) const;
   // The recorded runs whose ids the snapshot's log has used for other runs.
   std::vector<RunId> list_replaced_runs(const SenderSnapshot& snapshot) const;
   void record_snapshot(const SenderSnapshot& snapshot);

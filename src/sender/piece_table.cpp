@@ -16,6 +16,18 @@ namespace {
 constexpr Duration kMinExpiryPeriod = 20ms;
 // One drop can cover millions of overdue pieces. This many take about 0.5 ms.
 constexpr std::size_t kMaxOverdueDropCount = 512;
+// In one status. Each costs the leader a command.
+constexpr std::size_t kMaxRetainedFrameCount = 256;
+
+// Ascending, and with the frames whose pieces the log has released.
+std::vector<FrameKey> list_saved_keys(const SenderSnapshot& snapshot) {
+  std::vector<FrameKey> keys = snapshot.unreleased_frames;
+  for (const auto& [key, frame] : snapshot.summary.unreleased_frames) {
+    if (!std::ranges::binary_search(snapshot.unreleased_frames, key)) keys.push_back(key);
+  }
+  std::ranges::inplace_merge(keys, keys.begin() + std::ssize(snapshot.unreleased_frames));
+  return keys;
+}
 
 }  // namespace
 
@@ -217,7 +229,8 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  [&](const BackupAssigned& backup) { start_backup(backup, now); },
                  [&](const BackupSaved& backup) { backups_.end_attempt(backup.attempt); },
                  [&](const BackupDiscarded& backup) { backups_.end_attempt(backup.attempt); },
-                 [&](const PiecesReleased& release) { release_saved_piece(release.key); },
+                 [&](const PiecesReleased& release) { release_saved_piece(release.key, now); },
+                 [&](const PiecesRetained& retention) { retained_keys_.erase(retention.key); },
                  [&](const RunChanged& change) { apply_run_change(change.run, now); },
                  [&](const RunContinued& continuation) { continue_run(continuation); },
                  [&](const SendersChanged& change) { apply_run_change(change.run, now); },
@@ -249,8 +262,10 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   membership_.apply_snapshot(snapshot);
   catalog_.record_change({snapshot.run.run_id, RunState::kRunning},
                          history_.active_run_ids);  // Version 1 has no catalog.
-  resolve_keys(snapshot.unreleased_frames);
-  for (const FrameKey key : snapshot.unreleased_frames) recall_forgotten_piece(key);
+  const std::vector<FrameKey> saved_keys = list_saved_keys(snapshot);
+  resolve_keys(saved_keys);
+  for (const FrameKey key : saved_keys) recall_forgotten_piece(key);
+  retained_keys_.clear();
   unserved_attempts_.clear();
   std::map<FrameKey, AttemptId> open_attempts;
   for (const FrameAssigned& open : snapshot.open_attempts) open_attempts[open.key] = open.attempt;
@@ -260,9 +275,11 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
     const auto open = open_attempts.find(key);
     if (pieces_.at(key).attempt != (open == open_attempts.end() ? AttemptId{} : open->second))
       end_attempt(key);
-    if (std::binary_search(snapshot.unreleased_frames.begin(), snapshot.unreleased_frames.end(),
-                           key)) {
+    if (std::ranges::binary_search(saved_keys, key)) {
       save_piece(key);
+      // A snapshot does not say how old a release is.
+      if (pieces_.contains(key) && !std::ranges::binary_search(snapshot.unreleased_frames, key))
+        retained_keys_.insert(key);
     } else if (pieces_.at(key).is_saved) {
       remove_piece(key, Outcome::kSaved);
     }
@@ -606,6 +623,10 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.unserved_attempts.push_back({key, assignment.attempt});
   }
   backups_.add_unserved_attempts(status);
+  if (now >= deferral_end_time_) {
+    std::copy_n(retained_keys_.begin(), std::min(retained_keys_.size(), kMaxRetainedFrameCount),
+                std::back_inserter(status.retained_frames));
+  }
   // Each is handled by itself, so the statuses can take turns with a long list.
   std::vector<AttemptKey>& unserved = status.unserved_attempts;
   if (unserved.size() <= kMaxPartFrameCount) return;
@@ -786,6 +807,7 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   if (entry == pieces_.end()) return;
   const Piece piece = entry->second;
   pieces_.erase(entry);
+  retained_keys_.erase(key);
   const FrameKey stamped_key{piece.stamped_run_id, key.frame_id};
   if (outcome == Outcome::kSaved && unavailable_.record_release(std::max(key, stamped_key)))
     is_state_outdated_ = true;
@@ -795,12 +817,13 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   finish_piece(piece, outcome);
 }
 
-std::vector<SentPiece> PieceTable::list_sent_pieces(const HistorySummary& journal) const {
+std::vector<SentPiece> PieceTable::list_sent_pieces(const HistorySummary& journal,
+                                                    FrameKey first_key) const {
   if (options_.release_on_saved) return {};  // The restored save would release the only copy.
   std::vector<SentPiece> sent_pieces;
   for (const auto& [key, frame_bytes] : journal.assigned_frames) {
     if (sent_pieces.size() == kMaxPartFrameCount) break;
-    if (!undecided_.contains(key)) continue;
+    if (key < first_key || !undecided_.contains(key)) continue;
     const PublishedPiece& piece = pieces_.at(key).published;
     const auto checksum = output_.find_checksum(piece.handle);
     if (piece.kind == PieceKind::kData && checksum)
@@ -819,6 +842,15 @@ void PieceTable::quarantine_piece(const FrameIdentity& frame) {
   const PieceHandle handle = extract_piece(frame.key, Outcome::kSaved);
   reported_.flush_pieces();
   output_.quarantine_piece(handle, frame);
+  output_.release_piece(handle);
+}
+
+void PieceTable::quarantine_sent_piece(const FrameIdentity& frame) {
+  const auto entry = pieces_.find(frame.key);
+  if (entry == pieces_.end()) return;
+  const PublishedPiece& piece = entry->second.published;
+  if (piece.kind == PieceKind::kData && output_.find_checksum(piece.handle))
+    output_.quarantine_piece(piece.handle, frame);
 }
 
 void PieceTable::remove_sent_pieces(RunId run_id, const OutcomeRanges& outcomes) {
@@ -838,6 +870,7 @@ PieceHandle PieceTable::extract_piece(FrameKey key, Outcome outcome) {
   backups_.end_frame(key);
   const Piece piece = pieces_.at(key);
   pieces_.erase(key);
+  retained_keys_.erase(key);
   counters_.held_bytes -= piece.published.size_bytes;
   const bool was_undecided = undecided_.erase(key) > 0;
   check_invariant(was_undecided != piece.is_saved, "a held piece is either saved or undecided");
@@ -845,7 +878,11 @@ PieceHandle PieceTable::extract_piece(FrameKey key, Outcome outcome) {
   return piece.published.handle;
 }
 
-void PieceTable::release_saved_piece(FrameKey key) {
+void PieceTable::release_saved_piece(FrameKey key, TimePoint now) {
+  if (now < deferral_end_time_ && pieces_.contains(key)) {
+    retained_keys_.insert(key);
+    return;
+  }
   auto unserved = unserved_attempts_.extract(key);
   const AttemptId attempt = pieces_.contains(key) ? pieces_.at(key).attempt : AttemptId{};
   remove_piece(key, Outcome::kSaved);

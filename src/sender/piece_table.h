@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "protocol/frame_map.h"
 #include "protocol/messages.h"
@@ -30,9 +31,11 @@ class PieceTable {
   // each recovered piece the key under which an earlier process has sent it, so that the facts of
   // `journal` apply to it even if the log has lost its series of runs.
   void restore_keys(const HistorySummary& journal);
-  // Of the frames that have an open attempt in `journal`.
-  std::vector<SentPiece> list_sent_pieces(const HistorySummary& journal) const;
+  // Of the frames from `first_key` on that have an open attempt in `journal`.
+  std::vector<SentPiece> list_sent_pieces(const HistorySummary& journal, FrameKey first_key) const;
   void quarantine_piece(const FrameIdentity& frame);
+  // Stores the piece as a file if it has been sent completely. It stays held until its outcome.
+  void quarantine_sent_piece(const FrameIdentity& frame);
   // A piece without one of `outcomes` gets kUnknown.
   void remove_sent_pieces(RunId run_id, const OutcomeRanges& outcomes);
 
@@ -51,6 +54,10 @@ class PieceTable {
   // pieces that the events have removed.
   void flush_releases();
   void apply_snapshot(const SenderSnapshot& snapshot, TimePoint now);
+
+  // Call when decisions may have waited for this sender. Until `end_time`, it applies no
+  // PiecesReleased, whose other copies may be gone, and then has the leader decide again.
+  void defer_piece_releases(TimePoint end_time) { deferral_end_time_ = end_time; }
 
   // Drops the pieces at the expiry age that this sender can prove were never sent.
   void expire_pieces(TimePoint now, bool has_scheduler_contact);
@@ -138,7 +145,7 @@ class PieceTable {
   // The same, but the caller releases the piece, and its key stays unused.
   PieceHandle extract_piece(FrameKey key, Outcome outcome);
   // The frame stays unreleased, so its open attempt becomes unserved, as after a snapshot.
-  void release_saved_piece(FrameKey key);
+  void release_saved_piece(FrameKey key, TimePoint now);
 
   std::vector<FrameKey> list_undecided_keys() const;
 
@@ -182,6 +189,8 @@ class PieceTable {
   std::map<FrameKey, FrameAssigned> unserved_attempts_;
   std::size_t unserved_offset_ = 0;  // Of the first one in the latest status that lacked some.
   std::multimap<FrameKey, Piece> forgotten_pieces_;  // Not in pieces_.
+  std::set<FrameKey> retained_keys_;  // Of the saved pieces whose release it has not applied.
+  TimePoint deferral_end_time_ = kLongAgo;
   DiscardCounter discards_{options_, run_, history_};
   BackupTransfers backups_{output_};
   PublishedPiece latest_saved_piece_;

@@ -30,6 +30,9 @@ class Sender::Implementation {
       return true;
     }
     if (is_registered()) journal_.record_batch(batch, new_decisions_);
+    // The batches of the gap follow, as fast as this sender reads them.
+    if (term_ != 0 && now - batch_time_ > std::max(kReconnectTime, get_replica_timeout()))
+      table_.defer_piece_releases(now + options_.timing.drop_margin);
     table_.prefetch_pieces(new_decisions_);
     for (const Decisions& decisions : new_decisions_) {
       apply_decisions(decisions, now);
@@ -89,8 +92,9 @@ class Sender::Implementation {
   }
 
   void send_sent_pieces(ReplicaIndex replica, const SentPieceRequest& request) {
+    table_.restore_keys(journal_.get_summary());
     SentPieceReply reply{request.request_id, options_.profile.name,
-                         table_.list_sent_pieces(journal_.get_summary())};
+                         table_.list_sent_pieces(journal_.get_summary(), request.first_key)};
     output_.send_to_replica(replica, encode(NodeMessage{std::move(reply)}));
   }
 
@@ -212,6 +216,8 @@ class Sender::Implementation {
       table_.restore_keys(journal_.get_summary());
     for (const FrameIdentity& frame : journal_.list_conflicting_frames(snapshot))
       table_.quarantine_piece(frame);
+    for (const FrameIdentity& frame : journal_.list_unverified_frames(snapshot))
+      table_.quarantine_sent_piece(frame);
     for (const RunId run_id : journal_.list_replaced_runs(snapshot)) {
       table_.remove_sent_pieces(run_id, journal_.get_summary().outcomes.ranges);
     }
@@ -284,7 +290,7 @@ class Sender::Implementation {
       if (timed_run_id_ != stopped_run_id_) status.stop_report->first_unordered_id = 0;
     }
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
-                          status.unserved_attempts.empty();
+                          status.unserved_attempts.empty() && status.retained_frames.empty();
     if (is_empty && now - status_time_ < options_.timing.get_status_period()) return;
     if (has_status_gap(now)) status_gap_time_ = now;
     status_time_ = now;

@@ -40,8 +40,7 @@ class SenderOutput {
   // Called once for each handle in this process, before release_piece.
   virtual void report_outcome(PieceHandle piece, Outcome outcome) = 0;
   virtual void release_piece(PieceHandle piece) = 0;
-  // In place of release_piece, for a saved frame that the log cannot list: stores the piece as a
-  // file, and then releases it. Without a file system, it stays held.
+  // Stores a held piece as a file, because the log may be unable to deliver its frame.
   virtual void quarantine_piece(PieceHandle /*piece*/, const FrameIdentity& /*frame*/) {}
   virtual void announce_run(const RunInfo& run) = 0;
   // Stores at most kMaxSenderStateBytes, atomically, for SenderOptions::stored_state.

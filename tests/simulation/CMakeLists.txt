@@ -50,6 +50,8 @@ add_seed_test(last_pieces_after_repeated_rollbacks recovery 50005121)
 add_seed_test(last_pieces_of_a_continued_concurrent_run recovery-runs 8710915)
 add_seed_test(vanished_job_with_open_claims recovery-jobs 8721209)
 add_seed_test(restored_save_of_an_unknown_frame recovery-jobs 61003171)
+add_seed_test(late_release_of_last_pieces recovery-jobs 9100327)
+add_seed_test(sent_piece_of_a_continued_run recovery-jobs 93011360)
 # These have found planted bugs that the first 100 seeds miss.
 add_seed_test(frames_of_a_stopped_calibration operations 138)
 if(NOT TFB_SANITIZERS)
@@ -101,8 +103,6 @@ if(NOT TFB_SANITIZERS)
     set_tests_properties(simulation_known_issue_${name}
                          PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: ${symptom}")
   endfunction()
-  add_known_issue(late_release_of_last_pieces "last copy: sender-[0-9]+ releases its piece"
-                  --profile recovery-jobs --seed 9100327)
   add_known_issue(drop_in_a_concurrent_run "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"

@@ -64,6 +64,7 @@ struct FrameHistory {
   // A retired job or the former owner of a move may have a copy, so only an operator gives it up.
   bool may_have_unlisted_copy = false;
   bool are_pieces_released = false;
+  bool has_released_piece = false;             // A sender has applied a release.
   std::map<AttemptId, BackupHistory> backups;  // Assigned, and not discarded.
 
   // From the readouts.

@@ -53,6 +53,7 @@ class LedgerChecker {
   void check_event(const FrameRecordsLost& event);
   static void check_event(const PiecesDiscarded& /*event*/) {}
   void check_event(const PiecesReleased& event);
+  void check_event(const PiecesRetained& event);
   void check_event(const FrameReturned& event);
   void check_event(const CopyQuarantined& event);
 

@@ -75,10 +75,19 @@ void LedgerChecker::check_event(const PiecesReleased& event) {
   environment_.write_trace(TraceLevel::kFrames, "ledger: the senders release {}", event.key);
   ++history_.event_counts["pieces_released"];
   FrameHistory& frame = history_.frames[event.key];
-  require_property(
-      count_saved_backups(frame) > 0 || frame.is_piece_destroyed || scenario_.release_on_saved,
-      "P7: the senders release their complete copy of {}, which has no backup", event.key);
+  require_property(count_saved_backups(frame) > 0 || frame.is_piece_destroyed ||
+                       frame.has_released_piece || scenario_.release_on_saved,
+                   "P7: the senders release their complete copy of {}, which has no backup",
+                   event.key);
   frame.are_pieces_released = true;
+}
+
+// FrameHistory::are_pieces_released stays set, because other senders may apply that release.
+void LedgerChecker::check_event(const PiecesRetained& event) {
+  environment_.write_trace(TraceLevel::kFrames, "ledger: the senders retain {}", event.key);
+  ++history_.event_counts["pieces_retained"];
+  require_property(history_.frames[event.key].are_pieces_released,
+                   "ledger: the senders retain {}, which they have not released", event.key);
 }
 
 }  // namespace tfb::simulation

@@ -140,8 +140,9 @@ void SenderHost::check_outcome(const BufferedPiece& buffered, Outcome outcome) {
 void SenderHost::check_release(const BufferedPiece& buffered, Outcome outcome) const {
   const FrameKey key = buffered.piece.key;
   context_.environment.write_trace(TraceLevel::kPieces, "{}: {} released", get_name(), key);
-  const FrameHistory& frame = context_.history.frames[key];
+  FrameHistory& frame = context_.history.frames[key];
   if (buffered.is_duplicate || !context_.history.is_run_sender(key, sender_id_)) return;
+  frame.has_released_piece = true;
   require_property(!frame.owner_index || frame.is_released || frame.are_pieces_released ||
                        context_.scenario.release_on_saved,
                    "P3: {} releases its piece of {}, with outcome {}, before reconstruction does",

@@ -174,7 +174,6 @@ class SenderNode final : SenderOutput {
     log_error(
         "piece_quarantined",
         {{"run_id", frame.key.run_id}, {"frame_id", frame.key.frame_id}, {"path", path.string()}});
-    release_piece(piece);
   }
   void store_state(ByteView state) override { store_.store_state(state); }
 

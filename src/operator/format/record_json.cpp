@@ -211,6 +211,11 @@ struct FieldWriter {
 
   void operator()(const PiecesReleased& event) { add_frame_fields(event); }
 
+  void operator()(const PiecesRetained& event) {
+    add_frame_fields(event);
+    json["sender"] = nodes.get_name(event.sender_id);
+  }
+
   void operator()(const ReceiverChanged& event) {
     json["receiver"] = nodes.get_name(event.receiver_id);
     json["is_draining"] = event.is_draining;

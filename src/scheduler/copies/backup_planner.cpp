@@ -72,7 +72,8 @@ void BackupPlanner::record_event(const LedgerEvent& event, TimePoint now) {
           [&](const BackupAssigned& backup) { add_visit(backup.key); },
           [&](const BackupSaved& backup) { add_visit(backup.key); },
           [&](const BackupDiscarded& backup) { add_visit(backup.key); },
-          [&](const PiecesReleased& release) { add_visit(release.key); }, handle_drop,
+          [&](const PiecesReleased& release) { add_visit(release.key); },
+          [&](const PiecesRetained& retention) { add_visit(retention.key); }, handle_drop,
           handle_change, [](const auto&) {}},
       event);
 }

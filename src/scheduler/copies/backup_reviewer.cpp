@@ -268,8 +268,9 @@ void BackupReviewer::release_pieces(FrameKey key, BackupPlan& plan, const CopyLi
   }
   if (!is_on_two_hosts) plan.first_backup_time = kNever;
   plan.is_piece_missing = plan.is_piece_missing || copies.pieces == PieceState::kReleased;
-  const bool is_owner_fetching =
-      !copies.can_fetch_backup() && frame.attempt != AttemptId{} && is_owner_up;
+  // Its attempt may have received the missing piece, unless an earlier release has removed that.
+  const bool is_owner_fetching = !copies.can_fetch_backup() && frame.attempt != AttemptId{} &&
+                                 is_owner_up && !frame.copies.may_lack_pieces();
   ReleasePieces release{key};
   if (plan.is_piece_missing && !is_owner_fetching &&
       std::ranges::none_of(frame.copies.backups, is_from_senders)) {
@@ -415,7 +416,8 @@ std::size_t BackupReviewer::count_expected_backups(FrameKey key, const BackupPla
   return needs_further_holder ? 0 : get_expected_protection(key, plan, now).attempts.size();
 }
 
-// Another run's frames yield only to the first backup of a frame that no running receiver has.
+// Another run's frames yield only to the first backup of a frame that no running receiver has,
+// and to the second host of one that the senders cannot keep.
 HolderSelector::Eligibility BackupReviewer::get_eligibility(FrameKey key, const BackupPlan& plan,
                                                             const CopyList& copies,
                                                             TimePoint now) const {
@@ -433,8 +435,13 @@ HolderSelector::Eligibility BackupReviewer::get_eligibility(FrameKey key, const 
       eligibility.empty_holder_ids.push_back(backup.holder_id);
     }
   }
-  eligibility.may_delay_other_run = eligibility.is_first_backup && !copies.slot_receiver_id &&
-                                    !selector_.has_eligible_candidate(key, eligibility);
+  const bool needs_second_host =
+      !copies.backups.empty() &&
+      !has_copies_on_two_hosts(state_, frame, [](const BackupRecord&) { return true; }) &&
+      (frame.copies.may_lack_pieces() || full_senders_.find_sender(state_.get_senders(key)));
+  eligibility.may_delay_other_run =
+      ((eligibility.is_first_backup && !copies.slot_receiver_id) || needs_second_host) &&
+      !selector_.has_eligible_candidate(key, eligibility);
   return eligibility;
 }
 

@@ -203,7 +203,7 @@ void BackupTrigger::scan_frames(std::size_t max_count, std::vector<FrameKey>& ke
        ++count, ++entry) {
     const auto& [key, frame] = *entry;
     if (frame.is_saved && (!is_in_first_slot(key, frame) || !frame.copies.backups.empty() ||
-                           frame.copies.are_pieces_released)) {
+                           frame.copies.may_lack_pieces())) {
       keys.push_back(key);
     }
   }
@@ -227,7 +227,7 @@ BackupTrigger::Verdict BackupTrigger::check_frame(FrameKey key, const CopyInvent
   const TimePoint exposed_due_time =
       exposure_time == kNever ? kNever : exposure_time + kBackupDelay;
   const Verdict due{exposure_time == kNever ? now : exposed_due_time};
-  if (!frame.copies.backups.empty() || frame.copies.are_pieces_released || exposed_due_time <= now)
+  if (!frame.copies.backups.empty() || frame.copies.may_lack_pieces() || exposed_due_time <= now)
     return due;
 
   const auto& samples = hold_times_[(frame.receiver_id ? state_.get_partition(*frame.receiver_id)

@@ -194,7 +194,7 @@ bool ClaimArbiter::blocks_move(const AttachCopy& copy, TimePoint now) const {
     return false;
   const CopyList copies = CopyInventory(state_, farm_, now).list_copies(key);
   const bool needs_other_host =
-      frame.copies.are_pieces_released && !are_on_one_host(state_, copy.receiver_id, owner_id);
+      frame.copies.may_lack_pieces() && !are_on_one_host(state_, copy.receiver_id, owner_id);
   return copies.slot_receiver_id == owner_id &&
          std::ranges::any_of(copies.backups, [&](const BackupCopy& backup) {
            return backup.state == BackupState::kAvailable && backup.holder_id != owner_id &&

@@ -63,6 +63,7 @@ PieceState CopyInventory::get_piece_state(FrameKey key, const FrameRecord& frame
   if (!senders.are_up) return PieceState::kSenderDown;
   if (!senders.are_heard) return PieceState::kUnverified;
   if (senders.missing_piece_position == UINT64_MAX) return PieceState::kReleased;
+  if (frame.copies.may_lack_pieces()) return PieceState::kUnverified;
   // A frame from a state of version 1 has no save_position.
   return senders.missing_piece_position < std::max<LogPosition>(frame.copies.save_position, 1)
              ? PieceState::kAvailable

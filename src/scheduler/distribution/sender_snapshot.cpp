@@ -71,6 +71,7 @@ void describe_cluster(const ClusterState& state, SenderId sender_id, bool has_lo
   summarize_runs(state, snapshot.summary);
   // Otherwise only the sender has the list of the frames whose runs must stay.
   if (snapshot.part_index == 0) snapshot.summary.remove_old_runs();
+  snapshot.unverified_frames = state.decision_loss.unverified_frames;
   if (has_lost_point) {
     snapshot.merged_points = state.decision_loss.merged_points;
     snapshot.conflicting_frames = state.decision_loss.conflicting_frames;

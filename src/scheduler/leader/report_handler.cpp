@@ -15,6 +15,8 @@ void ReportHandler::handle_sender_status(const SenderStatus& status, TimePoint n
   }
   if (const PartitionState* partition = state_.find_partition(status.run_id))
     dispatchers_[partition->get_index()].record_pieces(status, now);
+  for (const FrameKey key : status.retained_frames)
+    propose_command_(RetainPieces{key, status.sender_id, status.position}, now);
   // These come last: an unavailable piece has a more exact reason than missing_piece.
   for (const AttemptKey& unserved : status.unserved_attempts) {
     backups_.record_missing_piece(status.sender_id, unserved, now);

@@ -79,11 +79,26 @@ bool DecisionRestorer::receive_sent_pieces(ConnectionId connection, SentPieceRep
       !std::ranges::is_sorted(reply.pieces, {}, &SentPiece::key)) {
     return false;
   }
-  const auto node = nodes_.find(connection);
-  if (node == nodes_.end() || phase_ != Phase::kCollecting || reply.request_id != collection_id_)
+  const auto entry = nodes_.find(connection);
+  if (entry == nodes_.end() || phase_ != Phase::kCollecting || reply.request_id != collection_id_ ||
+      entry->second.answered_collection_id == collection_id_) {
     return true;
-  if (std::exchange(node->second.answered_collection_id, collection_id_) != collection_id_)
-    sent_pieces_[reply.sender_name] = std::move(reply.pieces);
+  }
+  Node& node = entry->second;
+  std::vector<SentPiece>& pieces = node.sent_pieces;
+  if (pieces.size() > kMaxUnreleasedFrameCount ||
+      (!pieces.empty() && !reply.pieces.empty() && reply.pieces.front().key <= pieces.back().key)) {
+    return false;
+  }
+  pieces.insert(pieces.end(), reply.pieces.begin(), reply.pieces.end());
+  if (reply.pieces.size() == kMaxPartFrameCount) {
+    const FrameKey next_key{pieces.back().key.run_id, pieces.back().key.frame_id + 1};
+    output_.send_to_node(connection,
+                         encode(SenderMessage{SentPieceRequest{collection_id_, next_key}}));
+    return true;
+  }
+  node.answered_collection_id = collection_id_;
+  sent_pieces_[reply.sender_name] = std::exchange(pieces, {});
   return true;
 }
 
@@ -171,6 +186,7 @@ void DecisionRestorer::begin_collection(bool is_forced, TimePoint now) {
   ++collection_id_;
   sent_piece_deadline_ = kNever;
   sent_pieces_.clear();
+  for (auto& entry : nodes_) entry.second.sent_pieces = {};
   connect_deadline_ = now + kConnectTimeout;
   absence_deadline_ = is_forced ? now + kAbsenceTimeout : now;
   awaited_receivers_.clear();

@@ -48,6 +48,7 @@ class DecisionRestorer {
     SummaryAssembler summary_parts;
     std::uint64_t requested_collection_id = 0;  // Of its latest SentPieceRequest.
     std::uint64_t answered_collection_id = 0;
+    std::vector<SentPiece> sent_pieces;  // Of its replies so far.
   };
 
   void begin_collection(bool is_forced, TimePoint now);

@@ -240,6 +240,13 @@ class SummaryMerger {
   const std::set<FrameDigest> released_digests_;
 };
 
+const SentPiece* find_sent_piece(const std::vector<SentPiece>& pieces, FrameKey key,
+                                 RunUid run_uid) {
+  const auto piece = std::ranges::lower_bound(pieces, key, {}, &SentPiece::key);
+  return piece != pieces.end() && piece->key == key && piece->run_uid == run_uid ? &*piece
+                                                                                 : nullptr;
+}
+
 // Returns nullopt unless every sender of the frame has sent its piece, and still holds it.
 std::optional<UnreleasedFrame> describe_sent_frame(FrameKey key, const RunDescriptor& descriptor,
                                                    const SentPiecesByName& sent_pieces) {
@@ -247,11 +254,8 @@ std::optional<UnreleasedFrame> describe_sent_frame(FrameKey key, const RunDescri
   for (const SenderId id : descriptor.run.get_senders(key.frame_id)) {
     const auto sender = sent_pieces.find(descriptor.sender_names.at(to_integer(id)));
     if (sender == sent_pieces.end()) return std::nullopt;
-    const auto piece = std::ranges::lower_bound(sender->second, key, {}, &SentPiece::key);
-    if (piece == sender->second.end() || piece->key != key ||
-        piece->run_uid != descriptor.run.run_uid) {
-      return std::nullopt;
-    }
+    const SentPiece* piece = find_sent_piece(sender->second, key, descriptor.run.run_uid);
+    if (piece == nullptr) return std::nullopt;
     entries.push_back({to_integer(id), 0, piece->size_bytes, piece->checksum});
   }
   return UnreleasedFrame{compute_frame_digest(key, entries), count_payload_bytes(entries),
@@ -283,6 +287,44 @@ void restore_sent_frames(CommandSequence& sequence, const std::set<FrameKey>& ke
   }
 }
 
+// False if one of the frame's senders has answered without its piece.
+bool may_have_all_pieces(FrameKey key, const RunDescriptor& descriptor,
+                         const SentPiecesByName& sent_pieces) {
+  return std::ranges::all_of(descriptor.run.get_senders(key.frame_id), [&](SenderId id) {
+    const auto sender = sent_pieces.find(descriptor.sender_names.at(to_integer(id)));
+    return sender == sent_pieces.end() ||
+           find_sent_piece(sender->second, key, descriptor.run.run_uid) != nullptr;
+  });
+}
+
+// Call after restore_sent_frames, with the frames that have an open attempt in `runs`' log. The
+// pieces of those that it could not restore may still be a saved frame's last copy.
+void record_unverified_frames(CommandSequence& sequence, const std::set<FrameKey>& keys,
+                              const RunHistory& runs, const SentPiecesByName& sent_pieces) {
+  const ClusterState& state = sequence.state;
+  std::vector<UnverifiedFrames> ranges;
+  std::optional<RunDescriptor> descriptor;
+  for (const FrameKey key : keys) {
+    if (!descriptor || descriptor->run.run_id != key.run_id)
+      descriptor = runs.find_descriptor(key.run_id);
+    if (!descriptor || !descriptor->has_sender_names()) continue;
+    const RunUid run_uid = descriptor->run.run_uid;
+    const FrameRecord* frame = state.find_frame(key);
+    const bool is_decided =
+        (frame != nullptr && frame->is_saved) || state.history.find_outcome(key) == Outcome::kSaved;
+    if ((is_decided && state.run_history.get_run_uid(key.run_id) == run_uid) ||
+        !may_have_all_pieces(key, *descriptor, sent_pieces)) {
+      continue;
+    }
+    if (ranges.empty() || FrameKey{ranges.back().run_id, ranges.back().range.last + 1} != key)
+      ranges.push_back({key.run_id, run_uid, {key.frame_id, key.frame_id}});
+    ranges.back().range.last = key.frame_id;
+  }
+  split_into_parts(ranges, [&](std::vector<UnverifiedFrames> part) {
+    sequence.add_command(RecordConflicts{.unverified_frames = std::move(part)});
+  });
+}
+
 }  // namespace
 
 std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evidence) {
@@ -295,6 +337,7 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
   if (sequence.state.listed_sender_count == 0) sequence.add_command(evidence.sender_list);
   EndRestoration end{sequence.state.decision_loss.merged_points};
   std::set<FrameKey> assigned_keys;
+  std::vector<const HistorySummary*> forked_summaries;
   for (const HistorySummary& summary : evidence.summaries) {
     if (end.merged_points.contains_point(summary.get_point())) continue;
     SummaryMerger merger(sequence, summary, end.merged_points);
@@ -303,7 +346,10 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
     for (const auto& [run_id, entry] : summary.run_catalog.entries) {
       if (!sequence.state.run_catalog.has_started(run_id)) end.used_run_ids.push_back(run_id);
     }
-    if (!merger.extends_log()) continue;
+    if (!merger.extends_log()) {
+      forked_summaries.push_back(&summary);
+      continue;
+    }
     for (const auto& [key, frame_bytes] : summary.assigned_frames) assigned_keys.insert(key);
   }
   for (const auto& [key, frame] : sequence.state.frames) {
@@ -316,6 +362,13 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
       assigned_keys.insert(key);
   }
   restore_sent_frames(sequence, assigned_keys, evidence.sent_pieces);
+  record_unverified_frames(sequence, assigned_keys, sequence.state.run_history,
+                           evidence.sent_pieces);
+  for (const HistorySummary* summary : forked_summaries) {
+    std::set<FrameKey> keys;
+    for (const auto& [key, frame_bytes] : summary->assigned_frames) keys.insert(key);
+    record_unverified_frames(sequence, keys, summary->runs, evidence.sent_pieces);
+  }
   // Any other may have been saved and delivered, so a drop could be false.
   for (const auto [run_id, frame_id] : assigned_keys)
     sequence.add_command(SettleFrames{run_id, {frame_id, frame_id}});

@@ -14,7 +14,7 @@ struct LossEvidence {
   std::vector<HistorySummary> summaries;  // Consistent ones, in the order of their merge.
   ListSenders sender_list;                // Of the leader's cluster file.
   ReplicaIndex leader_index = 0;
-  SentPiecesByName sent_pieces;  // As in SentPieceReply.
+  SentPiecesByName sent_pieces;  // Of the senders that have answered completely.
 };
 
 // Every returned command applies to `state`, in order. No outcome of `state` changes. After any

@@ -56,6 +56,14 @@ struct ReleasePieces {
   SenderId sender_id{};
 };
 
+// Withdraws ReleasePieces for a sender that has learned of it late: the copies that justified it
+// may be gone by then. The leader decides again.
+struct RetainPieces {
+  FrameKey key;
+  SenderId sender_id{};
+  LogPosition sender_position = 0;  // Of the status that has reported the piece.
+};
+
 // Replaces the owner's open attempt.
 struct ChangeSource {
   FrameKey key;

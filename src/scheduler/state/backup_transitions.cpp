@@ -103,6 +103,20 @@ bool Transition::operator()(const ReleasePieces& command) {
   return true;
 }
 
+bool Transition::operator()(const RetainPieces& command) {
+  FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr || !frame->copies.are_pieces_released ||
+      command.sender_position < frame->copies.retention_position ||
+      to_integer(command.sender_id) >= state_.senders.size()) {
+    return false;
+  }
+  frame->copies.retention_position = position_;
+  // No attempt can use the pieces of a run whose senders are unknown.
+  if (state_.get_senders(command.key).empty()) return emit_event(PiecesReleased{command.key});
+  frame->copies.are_pieces_released = false;
+  return emit_event(PiecesRetained{command.key, command.sender_id});
+}
+
 bool Transition::operator()(const ChangeSource& command) {
   FrameRecord* frame = find_attempt(command.key, command.attempt);
   if (frame == nullptr || !frame->is_saved ||
@@ -130,7 +144,7 @@ bool Transition::operator()(const AbandonFrame& command) {
 // The owner's own backup needs no network. Of the others, the newest has the holder that was up
 // most recently.
 std::optional<ReceiverId> Transition::choose_source(const FrameRecord& frame) {
-  if (!frame.copies.are_pieces_released) return std::nullopt;
+  if (!frame.copies.may_lack_pieces()) return std::nullopt;
   std::optional<ReceiverId> source_id;
   for (const BackupRecord& backup : frame.copies.backups) {
     if (!backup.is_saved) continue;

@@ -95,7 +95,7 @@ bool Transition::attach_backup(ReceiverId holder_id, const CopyClaim& claim) {
   add_backup(claim.key, {holder_id, claim.backup_attempt, /*is_saved=*/false, holder_id});
   (*this)(SaveBackup{claim.key, claim.backup_attempt, claim.frame_digest});
   // An attempt that began without a known backup requests released pieces, so it cannot complete.
-  if (frame.copies.are_pieces_released && !frame.copies.source_id) {
+  if (frame.copies.may_lack_pieces() && !frame.copies.source_id) {
     (*this)(ChangeSource{claim.key, frame.attempt, holder_id});
   }
   return true;

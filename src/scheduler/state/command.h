@@ -269,7 +269,8 @@ using Command = std::variant<
     SetPendingRun, RecordRequest, OutageObserved, BeginRestoration, ExtendLineage, MergeSummary,
     RecordConflicts, EndRestoration, AttachCopy, AdoptFrame, DisownFrame, SetVerdicts, RequeueFrame,
     RecordSilence, RemoveReceiver, RenewLease, ChangeSenders, RestoreSenderSets, AssignFrameRange,
-    SaveFrameRange, ReleaseFrameRange, AssignReceivers, RetireJob, DiscardEarlyPieces>;
+    SaveFrameRange, ReleaseFrameRange, AssignReceivers, RetireJob, DiscardEarlyPieces,
+    RetainPieces>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 5;

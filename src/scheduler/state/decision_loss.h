@@ -80,6 +80,8 @@ struct DecisionLoss {
   // The stopped runs that this restoration has added. Their frames have outcomes after its end.
   std::vector<RunId> unsettled_run_ids;
   ClusterUid cluster_uid{};  // The log's copy_token, or else the id of its first epoch.
+  // The latest kMaxPartFrameCount ranges. Each sender that has sent a piece keeps it as a file.
+  std::vector<UnverifiedFrames> unverified_frames;
 };
 
 // Starts an epoch. No node is served until EndRestoration, which may be several entries later.
@@ -123,9 +125,10 @@ struct MergeSummary {
   RunId series_id = 0;  // For RunCatalog::Entry::lost_series_id.
 };
 
-// Adds to DecisionLoss::conflicting_frames.
+// Adds to the lists of DecisionLoss.
 struct RecordConflicts {
   std::vector<FrameIdentity> frames;
+  std::vector<UnverifiedFrames> unverified_frames;
 };
 
 struct EndRestoration {

@@ -52,6 +52,9 @@ struct FrameCopies {
            std::ranges::count(backups, holder_id, &BackupRecord::holder_id) < kMaxCountPerHolder;
   }
 
+  // After a release was withdrawn, other senders may have applied it.
+  bool may_lack_pieces() const { return are_pieces_released || retention_position != 0; }
+
   void add_unlisted_holder(const std::string& name) {
     if (std::ranges::count(unlisted_holder_names, name) > 0) return;
     if (unlisted_holder_names.size() == kMaxUnlistedHolderCount)
@@ -72,7 +75,8 @@ struct FrameCopies {
   // Receivers that may have a copy which the log does not list: jobs after their RetireJob, and
   // former owners with a spare slot. Only an operator records such a frame as lost.
   std::vector<std::string> unlisted_holder_names;
-  AttemptId unserved_attempt{};  // Of the owner, if only those copies have prevented a loss.
+  AttemptId unserved_attempt{};        // Of the owner, if only those copies have prevented a loss.
+  LogPosition retention_position = 0;  // Of the latest RetainPieces, or 0.
 };
 
 }  // namespace tfb

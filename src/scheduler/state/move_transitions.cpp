@@ -12,7 +12,7 @@ bool needs_owner_slot(const ClusterState& state, const FrameRecord& frame, Recei
   const auto is_elsewhere = [&](const BackupRecord& backup) {
     return backup.is_saved && !are_on_one_host(state, backup.holder_id, target_id);
   };
-  return frame.copies.are_pieces_released &&
+  return frame.copies.may_lack_pieces() &&
          !are_on_one_host(state, frame.receiver_id.value(), target_id) &&
          std::ranges::none_of(frame.copies.backups, is_elsewhere);
 }

@@ -54,12 +54,14 @@ bool Transition::operator()(const MergeSummary& command) {
 }
 
 bool Transition::operator()(const RecordConflicts& command) {
-  std::vector<FrameIdentity>& frames = state_.decision_loss.conflicting_frames;
-  frames.insert(frames.end(), command.frames.begin(), command.frames.end());
-  if (frames.size() > DecisionLoss::kMaxFrameCount) {
-    frames.erase(frames.begin(), frames.end() - DecisionLoss::kMaxFrameCount);
-  }
-  return !command.frames.empty();
+  const auto append_latest = [](auto& list, const auto& added, std::ptrdiff_t max_count) {
+    list.insert(list.end(), added.begin(), added.end());
+    if (std::ssize(list) > max_count) list.erase(list.begin(), list.end() - max_count);
+  };
+  DecisionLoss& loss = state_.decision_loss;
+  append_latest(loss.conflicting_frames, command.frames, DecisionLoss::kMaxFrameCount);
+  append_latest(loss.unverified_frames, command.unverified_frames, kMaxPartFrameCount);
+  return !command.frames.empty() || !command.unverified_frames.empty();
 }
 
 // A receiver learns of a save or a release before the senders do, so no summary is complete.

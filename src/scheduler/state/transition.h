@@ -68,6 +68,7 @@ class Transition {
   bool operator()(const RelocateBackup& command);
   bool operator()(const ChangeCopyAddress& command);
   bool operator()(const ReleasePieces& command);
+  bool operator()(const RetainPieces& command);
   bool operator()(const ChangeSource& command);
   bool operator()(const AbandonFrame& command);
   bool operator()(const BeginMove& command);

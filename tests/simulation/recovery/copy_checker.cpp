@@ -146,12 +146,11 @@ void CopyChecker::check_deletion(const Host& receiver, const FrameCopy& copy,
                    copy.key, serial);
 }
 
-// A sender cannot keep a piece for a save that it has never learned of.
 void CopyChecker::check_piece_release(const ForkingSender& sender, FrameSerial serial) const {
   const PublishedFrame& frame = frames.at(serial);
   cluster_.environment.write_trace(TraceLevel::kPieces, "{} releases {} (serial {})",
                                    sender.get_name(), frame.stamped_key, serial);
-  if (!frame.confirming_senders.contains(&sender) || sender.quarantined_pieces.contains(serial))
+  if (std::ranges::count(frame.senders, &sender) == 0 || sender.quarantined_pieces.contains(serial))
     return;
   if (!needs_copy(serial) || !has_all_pieces(serial)) return;
   require_property(has_receiver_copy(serial), "last copy: {} releases its piece of {} (serial {})",

@@ -61,6 +61,8 @@ void ForkingCluster::observe_records(const ForkingReplica& replica, std::uint64_
   for (const LedgerRecord& record : records) {
     if (const auto* change = std::get_if<RunChanged>(&record.event))
       checker.record_run(change->run);
+    if (const auto* change = std::get_if<SendersChanged>(&record.event))
+      checker.record_run(change->run);
     if (const auto* save = std::get_if<FrameSaved>(&record.event)) checker.record_save(*save);
     if (environment.is_tracing(TraceLevel::kFrames) && replica.find_replica() != nullptr &&
         replica.find_replica()->is_leader()) {

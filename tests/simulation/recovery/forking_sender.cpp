@@ -62,7 +62,6 @@ class SenderMachine final : public NodeMachine, SenderOutput {
   void quarantine_piece(PieceHandle piece, const FrameIdentity& frame) override {
     check_piece_quarantine(host_, frame);
     host_.quarantined_pieces.insert(to_integer(piece));
-    release_piece(piece);
   }
   bool is_ring_nearly_full() const override {
     if (host_.pieces.size() < host_.ring_piece_count) return false;

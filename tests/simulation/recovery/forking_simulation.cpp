@@ -125,6 +125,7 @@ void ForkingSimulation::wipe_sender(ForkingSender& host) {
   record_step("wipe", host.get_name());
   host.kill_process();
   host.pieces.clear();
+  host.quarantined_pieces.clear();
   host.stored_state.clear();
   std::ranges::fill(host.journal, 0);
   host.start_process();

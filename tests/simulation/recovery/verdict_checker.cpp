@@ -57,6 +57,19 @@ bool is_recorded_as_lost(const ForkingCluster& cluster, FrameKey key) {
   });
 }
 
+// True if the log has this run, and the save is the frame's outcome.
+bool has_timely_save(const ForkingCluster& cluster, const FrameIdentity& frame) {
+  const auto is_other_run = [&](const LedgerEvent& event) {
+    const auto* change = std::get_if<RunChanged>(&event);
+    return change != nullptr && change->run.run_id == frame.key.run_id &&
+           change->run.run_uid != frame.run_uid;
+  };
+  return !has_event(cluster, is_other_run) && has_event(cluster, [&](const LedgerEvent& event) {
+    const auto* save = std::get_if<FrameSaved>(&event);
+    return save != nullptr && save->key == frame.key && !save->is_copy;
+  });
+}
+
 FrameIdentity identify_copy(const FrameCopy& copy, RunUid run_uid) {
   return {.key = copy.key, .run_uid = run_uid, .frame_digest = copy.compute_digest()};
 }
@@ -85,6 +98,12 @@ void check_piece_quarantine(const ForkingSender& sender, const FrameIdentity& fr
            release->frame_digest == frame.frame_digest &&
            release->result == ReleaseResult::kUnknown;
   };
+  if (frame.frame_digest == FrameDigest{}) {
+    require_property(!has_timely_save(sender.cluster, frame),
+                     "no delivery: {} quarantines its piece of {} as unverified, but it is saved",
+                     sender.get_name(), frame.key);
+    return;
+  }
   require_property(
       has_conflict(sender.cluster, frame) || has_event(sender.cluster, is_unknown_release),
       "no delivery: {} quarantines its piece of {}, which the log can list", sender.get_name(),

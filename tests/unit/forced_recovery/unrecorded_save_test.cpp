@@ -10,7 +10,7 @@ using testing::ElementsAre;
 
 class UnrecordedSaveTest : public testing::Test {
  protected:
-  // Returns after the receiver has offered the frame and has been killed.
+  // Returns after the receiver has offered the frame and has been removed.
   void SetUp() override {
     cluster_.environment.run_for(3s);
     for (ForkingReceiver& receiver : cluster_.receivers) receiver.has_worker = false;
@@ -33,7 +33,7 @@ class UnrecordedSaveTest : public testing::Test {
     };
     run_until([&] { return std::ranges::any_of(cluster_.receivers, has_offer); });
     owner_ = &*std::ranges::find_if(cluster_.receivers, has_offer);
-    owner_->kill_process();
+    remove_owner();
     for (ForkingReplica& replica : cluster_.replicas) replica.kill_process();
     for (ForkingSender& sender : cluster_.senders) {
       sender.kill_process();
@@ -43,6 +43,8 @@ class UnrecordedSaveTest : public testing::Test {
     for (ForkingReceiver& receiver : cluster_.receivers) receiver.has_worker = true;
     ASSERT_TRUE(get_frame().outcomes.empty());
   }
+
+  virtual void remove_owner() { owner_->kill_process(); }
 
   const PublishedFrame& get_frame() const { return cluster_.checker.frames.at(0); }
 
@@ -83,6 +85,40 @@ TEST_F(UnrecordedSaveTest, FrameIsNotReportedAsSavedIfASenderHasLostItsPiece) {
   sender.start_process();
   recover_cluster();
   EXPECT_THAT(get_frame().outcomes, ElementsAre(Outcome::kUnknown));
+  for (const ForkingSender& other : cluster_.senders) EXPECT_TRUE(other.quarantined_pieces.empty());
+}
+
+TEST_F(UnrecordedSaveTest, EverySenderKeepsItsPieceAsAFileIfOneOfThemIsAbsent) {
+  ForkingSender& absent_sender = cluster_.senders.front();
+  absent_sender.kill_process();
+  recover_cluster();
+  absent_sender.start_process();
+  cluster_.environment.run_for(5s);
+  EXPECT_THAT(get_frame().outcomes, ElementsAre(Outcome::kUnknown));
+  for (const ForkingSender& sender : cluster_.senders) {
+    EXPECT_THAT(sender.quarantined_pieces, ElementsAre(0));
+    EXPECT_TRUE(sender.pieces.empty());
+  }
+}
+
+class CutOffOwnerTest : public UnrecordedSaveTest {
+ protected:
+  void remove_owner() override {
+    for (const Host& replica : cluster_.replicas) {
+      cluster_.network.add_rule({{&replica}, {owner_}, {.is_blocked = true}});
+      cluster_.network.add_rule({{owner_}, {&replica}, {.is_blocked = true}});
+    }
+  }
+};
+
+TEST_F(CutOffOwnerTest, ItsDeliveryAfterThatOfAnotherReceiverIsMarked) {
+  owner_->has_worker = false;
+  recover_cluster();
+  ASSERT_EQ(get_frame().delivery_count, 1);
+  owner_->has_worker = true;
+  cluster_.environment.run_for(5s);
+  EXPECT_EQ(get_frame().delivery_count, 2);
+  EXPECT_EQ(get_frame().unmarked_delivery_count, 0);
 }
 
 }  // namespace

@@ -99,7 +99,7 @@ TEST_F(LostSeriesTest, PieceBecomesAFileIfAnotherRunHasTheIdOfItsFrame) {
   recovered_.conflicting_frames = {kFrame};
   restart_sender();
   EXPECT_THAT(quarantined_frames_, ElementsAre(kFrame));
-  EXPECT_THAT(releases_, IsEmpty());
+  EXPECT_THAT(releases_, testing::SizeIs(1));
 }
 
 }  // namespace

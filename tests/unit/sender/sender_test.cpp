@@ -114,6 +114,13 @@ class SenderTest : public testing::Test {
     }
   }
 
+  void receive_empty_batches(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += 10ms;
+      receive_events({});
+    }
+  }
+
   // Returns how often each of `piece_count` unassigned pieces is repeated in one second.
   std::size_t count_repeats(FrameId piece_count) {
     for (FrameId id = 0; id < piece_count; ++id) {
@@ -121,10 +128,7 @@ class SenderTest : public testing::Test {
     }
     receive_events({});
     output_.piece_report_count = 0;
-    for (const TimePoint end_time = now_ + 1s; now_ < end_time;) {
-      now_ += 10ms;
-      receive_events({});
-    }
+    receive_empty_batches(1s);
     return output_.piece_report_count / piece_count;
   }
 
@@ -434,6 +438,36 @@ TEST_F(SenderTest, ReportsOpenAttemptsAsUnservedAfterTheReleaseOfTheirPieces) {
   EXPECT_THAT(output_.unserved_attempts, IsEmpty());
 }
 
+TEST_F(SenderTest, AppliesAReleaseThatItLearnsOfLateOnlyAfterTheLeaderHasRepeatedIt) {
+  constexpr AttemptId kFetch{12};
+  for (const bool is_snapshot : {false, true}) {
+    output_ = {};
+    start_sender({});
+    publish_piece();
+    receive_events({FrameAssigned{kKey, kAttempt}, FrameSaved{kKey, kAttempt}});
+    now_ += 1min;
+    if (is_snapshot) {
+      SenderSnapshot snapshot{
+          position_, Incarnation{1}, kToken, {1, RunState::kRunning, 0, {}, {SenderId{0}}}};
+      snapshot.summary.unreleased_frames[kKey] = {};
+      receive_message(snapshot);
+    } else {
+      receive_events({});
+      receive_events({PiecesReleased{kKey}});
+    }
+    receive_empty_batches(1s);
+    EXPECT_THAT(output_.latest_status.retained_frames, ElementsAre(kKey));
+    receive_events(
+        {PiecesRetained{kKey}, FrameAssigned{.key = kKey, .attempt = kFetch, .is_saved = true}});
+    receive_empty_batches(1s);
+    EXPECT_THAT(output_.latest_status.retained_frames, IsEmpty());
+    EXPECT_THAT(output_.transfers, ElementsAre(kAttempt, kFetch));
+    EXPECT_THAT(output_.releases, IsEmpty());
+    receive_events({PiecesReleased{kKey}});
+    EXPECT_THAT(output_.releases, ElementsAre(kHandle));
+  }
+}
+
 TEST_F(SenderTest, RepeatedPieceWithTheIdOfARunThatExcludesTheSenderIsADuplicate) {
   sender_.emplace(SenderOptions{.process_token = kToken}, output_);
   PublishedPiece recovered{kHandle, kKey, PieceKind::kData, 100, now_ - 1ms};
@@ -618,14 +652,18 @@ TEST_F(SenderTest, ListsAPieceForARestorationOnlyIfItIsSentCompletelyAndWillBeKe
   }
 }
 
-TEST_F(SenderTest, KnownIssueSentPieceIsReleasedIfTheReceiverAndAnotherSenderAreAbsent) {
-  publish_piece();
-  receive_events({FrameAssigned{kKey, kAttempt}, FrameRecordsLost{1, {5, 5}, Outcome::kUnknown}});
-  OutcomeReply reply;
-  reply.outcomes.fill_range(1, {5, 5}, Outcome::kUnknown);
-  receive_message(reply);
-  ASSERT_THAT(output_.outcomes, ElementsAre(Outcome::kUnknown));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output_.releases, IsEmpty()), "output_.releases");
+TEST_F(SenderTest, ListsItsSentPiecesInParts) {
+  output_.checksum = 7;
+  std::vector<LedgerEvent> assignments;
+  for (FrameId id = 0; id <= kMaxPartFrameCount; ++id) {
+    sender_->add_piece({PieceHandle{id}, {1, id}, PieceKind::kData, 100, now_}, now_);
+    assignments.emplace_back(FrameAssigned{{1, id}, AttemptId{id + 1}});
+  }
+  receive_events(assignments);
+  receive_message(SentPieceRequest{});
+  EXPECT_EQ(output_.sent_pieces.size(), kMaxPartFrameCount);
+  receive_message(SentPieceRequest{.first_key = {1, kMaxPartFrameCount}});
+  EXPECT_EQ(output_.sent_pieces.size(), 1);
 }
 
 TEST_F(SenderTest, EveryReportOfAnUnservedAttemptHasTheReasonOfItsPiece) {

@@ -342,6 +342,20 @@ TEST_F(CopyPolicyTest, FullLinkOfAnotherRunDelaysNoBackup) {
   EXPECT_EQ(count_frames_without_backup(), 0);
 }
 
+TEST_F(CopyPolicyTest, SlowLinkOfAnotherRunIsTheSecondHostOfAFrameThatAFullSenderMustRelease) {
+  link_bytes_per_s_ = 4000;
+  start_farm(2, 2);
+  start_other_run(2);
+  save_frames(1);
+  advance_by(20s);
+  EXPECT_THAT(list_holders(), testing::ElementsAre(ReceiverId{1}));
+  is_ring_nearly_full_ = true;
+  for (int step = 0; step < 200 && !get_frame().copies.are_pieces_released; ++step)
+    advance_by(50ms);
+  EXPECT_TRUE(get_frame().copies.are_pieces_released);
+  EXPECT_THAT(list_holders(), testing::Contains(testing::Ge(ReceiverId{2})));
+}
+
 TEST_F(CopyPolicyTest, SlowLinkOfAnotherRunTakesOnlyTheFirstBackupOfAFrameWithoutASlot) {
   link_bytes_per_s_ = 4000;
   start_farm(4);

@@ -32,6 +32,30 @@ TEST_F(CopyPolicyTest, SendersKeepAFrameWhileOnlyTheOwnersHostCanWriteBackups) {
   EXPECT_TRUE(get_frame().copies.are_pieces_released);
 }
 
+TEST_F(CopyPolicyTest, WithdrawnReleaseIsRepeatedOnceIfTheBackupsAreAvailable) {
+  start_farm(3);
+  back_up_frame();
+  const RetainPieces retention{kKey, SenderId{0}, state_.position};
+  ASSERT_TRUE(apply_to_state(retention));
+  advance_by(50ms);
+  EXPECT_TRUE(get_frame().copies.are_pieces_released);
+  EXPECT_FALSE(apply_to_state(retention)) << "that status precedes the withdrawal";
+}
+
+TEST_F(CopyPolicyTest, WithdrawnReleaseWithoutOtherCopiesIsRepeatedOnlyIfAPieceIsMissing) {
+  start_farm(3);
+  for (const ReceiverId holder_id : back_up_frame()) silent_ids_.insert(holder_id);
+  advance_by(5s);
+  restart_owner_without_frame();
+  ASSERT_TRUE(apply_to_state(RetainPieces{kKey, SenderId{0}, state_.position}));
+  advance_by(10s);
+  EXPECT_EQ(list_copies().pieces, PieceState::kUnverified);
+  EXPECT_EQ(get_frame().copies.source_id, std::nullopt) << "the owner fetches from the senders";
+  planner_->record_missing_piece(SenderId{0}, {kKey, get_frame().attempt}, now_);
+  advance_by(50ms);
+  EXPECT_TRUE(get_frame().copies.are_pieces_released);
+}
+
 TEST_F(CopyPolicyTest, BackupOfTheNewOwnerIsReplaced) {
   start_farm(5);
   const ReceiverId holder_id = back_up_frame().at(0);

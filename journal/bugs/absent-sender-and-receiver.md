@@ -1,0 +1,24 @@
+# The senders deleted a saved frame's pieces if its receiver and one sender missed the recovery
+
+**Found by:** the analysis of [the case with all senders present](save-known-only-to-absent-receiver.md).
+
+**How it showed:** A recovery loses a save that no present sender has recorded. The receiver and one sender are absent. The other senders released
+their pieces as `unknown`, so that receiver had the only copy. So they did beyond a sender's first 4,096 sent pieces.
+
+**Cause:** A restoration treated a sender that did not answer like one that lacks its piece, and a sender's answer was one bounded message.
+
+**Fix:** A sender answers in as many parts as it needs. If no answer shows a frame to be incomplete, but the restoration cannot restore it,
+the state lists it in `unverified_frames`. Every snapshot has that list, so each sender that has sent its piece, also the one that returns,
+writes it to a file before it releases it. This also covers the open attempts of a stopped run, and of a history that does not extend the log.
+
+| Rejected | Why |
+|---|---|
+| Restore it as a saved or late frame that waits for the sender | The absent sender may have told its readout of a drop. If it never returns, frames that were never saved block every ring until `tfb abandon`. |
+| Hold the pieces for some time first | It only lengthens the restoration's wait for absent nodes, and still needs the files. |
+
+**Cost:** About 90 files of 9 MB on each sender, written in its event loop. That was the reason against files before, but a run with an absent
+sender builds no frame meanwhile. A sender that cannot write them exits and keeps its pieces. As for a conflicting frame, no command builds
+a frame from these files: unless the receiver returns, the operator has to collect them. The state keeps the latest 4,096 ranges.
+
+**Tests:** `UnrecordedSaveTest.EverySenderKeepsItsPieceAsAFileIfOneOfThemIsAbsent` and `SenderTest.ListsItsSentPiecesInParts`. The simulator's
+`last copy` check had exempted a sender that never learned of the save, and no longer does.
