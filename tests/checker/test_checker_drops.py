@@ -170,3 +170,10 @@ def test_outage_forces_drop_only_if_it_covers_the_time_to_send(run, faults, is_f
         run.add_fault(*fault)
     run.frames[FRAME_ID].drop_frame(Outcome.SCHEDULER_UNAVAILABLE, latency_s=1.9)
     assert run.check_promises()["avoidable_drop_count"] == (0 if is_forced else 1)
+
+
+def test_frames_that_expire_before_a_late_run_start_are_avoidable_drops(run):
+    for frame in run.frames[:3]:
+        frame.drop_frame(Outcome.OUTSIDE_RUN)
+    report = run.check_promises()
+    assert get_failures(report) == {"avoidable": 3}

@@ -39,7 +39,10 @@ def _get_attribution(frame: LedgerFrame) -> str | None:
 
 
 def _list_faulty_names(history: History, row: int, overloads: list[Overload]) -> set[str]:
-    """The peers of a fault can be unreachable or late, but it overloads only its targets."""
+    """The peers of a fault can be unreachable or late, but it overloads only its targets.
+
+    So can a node that has measured a wait for a CPU, which is no queue on its link.
+    """
     frame = history.ledger.frames[row]
     has_queue = frame.attribution in ("link", "cpu") or (
         frame.attribution is None and frame.outcome == Outcome.NO_BANDWIDTH
@@ -50,7 +53,11 @@ def _list_faulty_names(history: History, row: int, overloads: list[Overload]) ->
     for fault in history.timeline.faults:
         if fault.start_s <= drop_s and start_s <= fault.end_s:
             names |= fault.target_names if has_queue else fault.target_names | fault.peer_names
-    return names
+    return names | {
+        name
+        for name in ([] if frame.attribution == "link" else frame.responsible_nodes)
+        if name in history.cpu_waits and history.cpu_waits[name].overlaps(start_s, drop_s)
+    }
 
 
 def check_attribution(
@@ -72,7 +79,7 @@ def check_attribution(
             entry for entry in overloads if entry.covers_drop(history.get_decision_time_s(row))
         ]
         expected = _list_faulty_names(history, row, active) | blocked_senders.get(row, set())
-        if frame.outcome in TRANSFER_REASONS:
+        if frame.outcome in TRANSFER_REASONS or frame.attribution == "cpu":
             verdict = judge_names(names, _get_attribution(frame), expected)
         else:
             is_wrong = not names or (active and cause is None and expected.isdisjoint(names))

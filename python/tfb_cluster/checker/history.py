@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 from itertools import chain
 
 from tfb_cluster.checker.concurrent_runs import list_memberships, select_faults, select_processes
+from tfb_cluster.checker.cpu_waits import convert_cpu_waits
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.frame_index import FrameIndex
 from tfb_cluster.checker.intervals import IntervalSet, find_saturation
@@ -46,6 +47,7 @@ class History:
     deliveries: list[list[Delivery]]  # In order of acquisition.
     readouts: list[ReadoutSummary] = field(default_factory=list)  # One per sender with a record.
     piece_count_by_lateness_us: Counter[int] = field(default_factory=Counter)
+    cpu_waits: dict[str, IntervalSet] = field(default_factory=dict)  # By node name.
     # With [[run]] tables: the run that all of this is about, when each receiver may be in it, and
     # the faults of all runs.
     run: ConcurrentRun | None = None
@@ -184,6 +186,12 @@ def _add_hosts(history: History, directories: list[OutputDirectory], findings: F
             summary = HostSummary(errors=[str(error)])
         findings.errors += summary.errors
         covered.update(manifest.processes)
+        for name, unix_times_s in summary.cpu_wait_unix_times_s.items():
+            history.cpu_waits[name] = convert_cpu_waits(
+                unix_times_s,
+                manifest.start_unix_ns / 1e9,
+                history.clock_tolerance_s + manifest.max_clock_step_s,
+            )
         if summary.readouts:
             _add_readouts(history, summary)
         _add_deliveries(history, summary, findings)

@@ -10,6 +10,7 @@ from tfb_cluster.checker.history import History
 from tfb_cluster.checker.limits import DEADLINE_S, INJECTION_DELAY_S, SEND_LIMIT_S
 from tfb_cluster.checker.records import (
     DROP_REASONS,
+    PIECE_DROP_REASONS,
     PUBLISHED_KINDS,
     REJECTIONS,
     Outcome,
@@ -95,7 +96,7 @@ class _ReadoutChecker:
             outcome = Outcome(self._outcomes[row])
             if outcome == Outcome.NONE:
                 is_exempt = deadline_s == math.inf or self._client_exits.overlaps(due_s, deadline_s)
-            elif not self._member_mask[row]:
+            elif not self._member_mask[row] or outcome == self._history.ledger.frames[row].outcome:
                 is_exempt = True
             elif outcome == Outcome.DUPLICATE_PIECE:
                 is_exempt = row in self._stray_rows
@@ -118,7 +119,10 @@ class _ReadoutChecker:
         if 0 in self._member_mask:
             dropped_mask = select_values(saved_mask, [0])
         for outcomes in (self._outcomes, self._readout.duplicate_outcomes.unpack_bytes()):
-            for own, other_mask in (([Outcome.SAVED], dropped_mask), (DROP_REASONS, saved_mask)):
+            for own, other_mask in (
+                ([Outcome.SAVED], dropped_mask),
+                (PIECE_DROP_REASONS, saved_mask),
+            ):
                 for row in self._find_unreported_rows(
                     intersect_masks(select_values(outcomes, own), other_mask)
                 ):

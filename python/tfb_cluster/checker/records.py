@@ -37,9 +37,11 @@ class Outcome(IntEnum):
 
 # These concern one piece, and are no outcome of its frame.
 REJECTIONS = (Outcome.DUPLICATE_PIECE, Outcome.OUTSIDE_RUN, Outcome.UNKNOWN)
-DROP_REASONS = tuple(
+PIECE_DROP_REASONS = tuple(
     outcome for outcome in Outcome if outcome not in (Outcome.SAVED, Outcome.NONE, *REJECTIONS)
 )
+# The ledger also drops the frames that have expired before their run's start.
+DROP_REASONS = (*PIECE_DROP_REASONS, Outcome.OUTSIDE_RUN)
 
 
 class PieceKind(IntEnum):

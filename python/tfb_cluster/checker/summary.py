@@ -11,6 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from tfb_cluster.checker.columns import PackedColumn, select_values
+from tfb_cluster.checker.cpu_waits import read_cpu_waits
 from tfb_cluster.checker.frame_index import FrameIndex
 from tfb_cluster.checker.limits import DEADLINE_S, SEND_LIMIT_S
 from tfb_cluster.checker.records import (
@@ -67,6 +68,7 @@ class HostSummary:
     piece_count_by_lateness_us: Counter[int] = field(default_factory=Counter)
     reconstruction_records: dict[int, bytes] = field(default_factory=dict)
     errors: list[str] = field(default_factory=list)
+    cpu_wait_unix_times_s: dict[str, list[float]] = field(default_factory=dict)  # By node name.
 
 
 def _get_minima(left: TimeColumn, right: TimeColumn) -> TimeColumn:
@@ -182,4 +184,5 @@ def summarize_host(
                 summary.reconstruction_records[client.index] = content
             except OSError as error:
                 summary.errors.append(f"{client.name}: {error}")
+    summary.cpu_wait_unix_times_s = read_cpu_waits(directory)
     return summary

@@ -59,6 +59,7 @@ def save_summary(summary: HostSummary, frames: FrameIndex, path: Path) -> None:
         "lateness": sorted(summary.piece_count_by_lateness_us.items()),
         "receivers": list(summary.reconstruction_records),
         "errors": summary.errors,
+        "cpu_waits": summary.cpu_wait_unix_times_s,
     }
     tick_ns = summary.tick_ns
     due_times = summary.due_times.astype(np.int64)
@@ -93,6 +94,7 @@ def _read_summary(archive: zipfile.ZipFile, frames: FrameIndex) -> HostSummary:
             index: archive.read(f"reconstruction-{index}") for index in header["receivers"]
         },
         errors=header["errors"],
+        cpu_wait_unix_times_s=header.get("cpu_waits", {}),
     )
     if not header["readouts"]:
         return summary
