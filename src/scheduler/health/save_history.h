@@ -19,6 +19,8 @@ class SaveHistory {
 
   // Call before the entry's saves. The labels of different terms are from different clocks.
   void record_entry(std::chrono::microseconds unix_time, bool is_new_term, TimePoint now);
+  // The label of the latest entry, or 0.
+  std::chrono::duration<double> get_entry_unix_time() const { return unix_time_; }
   void record_save(ReceiverId receiver_id);
   // Call if entries are skipped.
   void clear_saves() { saves_.clear(); }

@@ -45,7 +45,7 @@ Leader::Leader(const ClusterState& committed_state, ClusterState state_copy,
       registrar_(proposer_, farm, options.consensus.timing, now),
       scanner_(proposer_, farm, options.consensus.timing, now),
       observer_(proposer_, farm, outage_start_time, now),
-      outages_(proposer_.get_state(), farm, outage_start_time, now) {
+      outages_(proposer_.get_state(), farm, outage_start_time, now, unix_time) {
   add_run_controllers(now);
 }
 
@@ -133,6 +133,8 @@ void Leader::advance_time(double frame_rate_hz, TimePoint now,
   for (const Command& change : observer_.find_changes(consensus_, now)) {
     proposer_.propose_command(change, now);
   }
+  if (now - last_submit_time_ >= kReconnectTime && outages_.lacks_witnesses())
+    required_entry_count_ = submitted_entry_count_ + 1;
   while (now >= get_submit_time() && consensus_.is_leader()) {
     last_submit_time_ = now;
     ++submitted_entry_count_;

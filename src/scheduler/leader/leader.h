@@ -99,7 +99,7 @@ class Leader {
   std::uint64_t committed_entry_count_ = 0;
   // Up to the first entry that is submitted after the commit of the latest run start, which may be
   // empty. Without it, a forced recovery discards the start, so no request is answered before it.
-  // A repeated request also requires an entry.
+  // A repeated request also requires an entry, and so does OutageObserver::lacks_witnesses.
   std::uint64_t required_entry_count_ = 0;
   TimePoint min_submit_time_ = kLongAgo;
   TimePoint last_submit_time_ = kLongAgo;

@@ -14,6 +14,31 @@ std::size_t count_witnesses(const ClusterState& state) {
 
 }  // namespace
 
+// The label is from another clock, so the senders' evidence is preferred.
+OutageObserver::OutageObserver(const ClusterState& state, const FarmMonitor& farm,
+                               TimePoint outage_start_time, TimePoint now,
+                               std::chrono::microseconds unix_time)
+    : state_(state), farm_(farm), outage_start_time_(outage_start_time), term_start_time_(now) {
+  if (!lacks_witnesses()) return;
+  const double age_s = std::chrono::duration<double>(unix_time).count() -
+                       farm.get_save_history().get_entry_unix_time().count();
+  if (age_s >= 0)
+    unwitnessed_service_time_ = now - convert_seconds(std::min(age_s, to_seconds(24h * 365)));
+}
+
+bool OutageObserver::lacks_witnesses() const {
+  const auto is_absent = [&](SenderId id) {
+    const NodeCondition condition = state_.senders.at(to_integer(id)).condition;
+    return condition == NodeCondition::kSilent || condition == NodeCondition::kDisconnected;
+  };
+  std::size_t absent_count = 0;
+  for (const PartitionState& partition : state_.partitions) {
+    if (partition.run.is_active())
+      absent_count += std::ranges::count_if(partition.run.senders, is_absent);
+  }
+  return absent_count > 0 && 2 * absent_count >= count_witnesses(state_);
+}
+
 std::optional<OutageObserved> OutageObserver::record_status(const SenderStatus& status,
                                                             TimePoint now) {
   if (!status.batch_gap_age || *status.batch_gap_age <= 0us ||
@@ -40,9 +65,10 @@ std::optional<OutageObserved> OutageObserver::record_status(const SenderStatus& 
   if (2 * reporting_senders_.size() < count_witnesses(state_)) return std::nullopt;
   evaluation_time_ = now;
   const bool precedes_term = batch_time_ < term_start_time_;
-  // A restarted replica has no evidence of its own, and a paused sender has none either.
-  const TimePoint start_time =
-      std::max(batch_time_, outage_start_time_ == kLongAgo ? watch_time_ : outage_start_time_);
+  // A restarted replica has no evidence of its own, and a paused or cut-off sender has none either.
+  const TimePoint start_time = std::max(
+      batch_time_, outage_start_time_ == kLongAgo ? std::max(watch_time_, unwitnessed_service_time_)
+                                                  : outage_start_time_);
   const TimePoint end_time =
       precedes_term ? std::min(term_start_time_, gap_end_time_) : farm_.get_restart_time();
   const Duration duration =

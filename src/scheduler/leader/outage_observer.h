@@ -13,8 +13,11 @@ class OutageObserver {
  public:
   // `outage_start_time` is that of Leader.
   OutageObserver(const ClusterState& state, const FarmMonitor& farm, TimePoint outage_start_time,
-                 TimePoint now)
-      : state_(state), farm_(farm), outage_start_time_(outage_start_time), term_start_time_(now) {}
+                 TimePoint now, std::chrono::microseconds unix_time = {});
+
+  // True while the log says that most senders get no batches. The leader must then write an entry
+  // in every kReconnectTime, because only its label tells a restarted replica of that service.
+  bool lacks_witnesses() const;
 
   // Returns each outage once, when half of the senders of the active runs have reported it.
   // Without an active run, those of the latest count.
@@ -25,8 +28,9 @@ class OutageObserver {
   const FarmMonitor& farm_;
   TimePoint outage_start_time_;
   TimePoint term_start_time_;
-  TimePoint evaluation_time_ = kLongAgo;  // The gaps that began before it are evaluated.
-  std::set<SenderId> reporting_senders_;  // Since first_report_time_.
+  TimePoint unwitnessed_service_time_ = kLongAgo;  // Of the previous leader.
+  TimePoint evaluation_time_ = kLongAgo;           // The gaps that began before it are evaluated.
+  std::set<SenderId> reporting_senders_;           // Since first_report_time_.
   TimePoint first_report_time_ = kLongAgo;
   TimePoint batch_time_ = kLongAgo;  // The latest that any sender had before its gap.
   TimePoint watch_time_ = kNever;    // Since which a sender has run without getting a batch.

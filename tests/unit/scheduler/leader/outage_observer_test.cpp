@@ -50,6 +50,17 @@ TEST_F(OutageObserverTest, GapThatHasEndedBeforeTheTermIsNoOutage) {
   }
 }
 
+TEST_F(OutageObserverTest, RestartedReplicaCountsNoTimeInWhichTheSendersWereCutOff) {
+  farm.get_save_history().record_entry(1000s, /*is_new_term=*/false, term_time);
+  ClusterState cut_state = state;
+  for (const std::size_t index : {0, 1, 2})
+    cut_state.senders[index].condition = NodeCondition::kSilent;
+  OutageObserver observer(cut_state, farm, kLongAgo, term_time, 1001s);
+  EXPECT_TRUE(observer.lacks_witnesses());
+  observer.record_status(make_status(0, 5s), term_time);
+  EXPECT_EQ(observer.record_status(make_status(1, 5s), term_time).value().duration, 1s);
+}
+
 TEST_F(OutageObserverTest, RestartedReplicaCountsNoTimeInWhichTheSendersWerePaused) {
   OutageObserver observer(state, farm, kLongAgo, term_time);
   SenderStatus status = make_status(0, 5s);
