@@ -6,6 +6,7 @@
 
 #include "base/transport_tuning.h"
 #include "protocol/ids.h"
+#include "protocol/sample_history.h"
 
 namespace tfb {
 
@@ -16,6 +17,8 @@ inline constexpr Duration kQueueWindow = 400ms;
 inline constexpr Duration kRateWindow = 4 * kQueueWindow;
 // The median of this many delays is not changed by two stalls.
 inline constexpr std::size_t kMinDelaySampleCount = 5;
+// A delay of a few milliseconds can fall on one sample.
+inline constexpr int kMinStallSampleCount = 2;
 // A well-sized link may be loaded to 85%. A paced one is idle between its frames.
 inline constexpr std::uint8_t kBusyLinkPercent = 90;
 // A sender's link that limits the farm is used at least as much as P9 promises.
@@ -38,9 +41,12 @@ struct QueueReport {
     return declared_bytes_per_s > 0 && 4 * link_bytes_per_s >= 3 * declared_bytes_per_s;
   }
   bool has_cpu_queue() const { return timer_lateness > to_microseconds(kQueueDelay); }
+  bool has_stalls() const { return std::popcount(stall_samples) >= kMinStallSampleCount; }
+  bool has_cpu_wait() const { return has_cpu_queue() || has_stalls(); }
 
   std::uint8_t link_busy_percent = 0;
   std::chrono::microseconds timer_lateness{};  // The median.
+  SampleMask stall_samples = 0;                // See StallMeter.
   // Only senders have the rest.
   std::uint64_t published_bytes_per_s = 0;
   std::uint64_t link_bytes_per_s = 0;            // Delivered per second in which the link was busy.

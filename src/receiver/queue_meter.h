@@ -3,17 +3,16 @@
 #include <map>
 
 #include "base/sliding_windows.h"
-#include "protocol/queue_report.h"
-#include "protocol/timing.h"
+#include "protocol/stall_meter.h"
 
 namespace tfb {
 
-// What a receiver reports about its queues: the load of its link, the lateness of its timers, and
-// the echoes from which the replicas time its control connections.
+// What a receiver reports about its queues: the load of its link, the lateness of its timers,
+// its stalls, and the echoes from which the replicas time its control connections.
 class QueueMeter {
  public:
   // No single frame occupies a link for the whole drop age.
-  explicit QueueMeter(const Timing& timing) : link_use_(timing.get_drop_age()) {}
+  explicit QueueMeter(const Timing& timing) : link_use_(timing.get_drop_age()), stalls_(timing) {}
 
   void record_view(ViewTimestamp timestamp, TimePoint now);
   // A frame has just been received over a link of this rate, or of an unknown one if that is 0.
@@ -38,6 +37,7 @@ class QueueMeter {
   TimePoint deadline_ = kNever;
   Duration new_wire_time_{};
   BusyWindow link_use_;
+  StallMeter stalls_;
   DelayWindow timer_lateness_{kQueueWindow, kMinDelaySampleCount};
   std::map<ReplicaIndex, ViewArrival> unanswered_views_;
 };

@@ -376,6 +376,7 @@ class Receiver::Implementation {
         .lease_token = lease_.get_token(),
         .requests_removal = is_removable(),
         .unlisted_extents = reported_extents_};
+    output_.record_queue_report(report.queues);
     backups_.add_to_report(report);
     send_to_replicas(std::move(report));
     lost_senders_.clear();

@@ -23,6 +23,8 @@ class ReceiverOutput : public BackupOutput {
  public:
   // Discards the message if the replica is not connected.
   virtual void send_to_replica(ReplicaIndex replica, ByteView message) = 0;
+  // Called with the part of each report that the node has measured of itself.
+  virtual void record_queue_report(const QueueReport& /*report*/) {}
   // Called after each registration. The transport keeps a connection to every sender.
   virtual void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) = 0;
   // Only with ReceiverOptions::can_test_paths. Call Receiver::complete_path_test when the latest

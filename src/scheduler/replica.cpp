@@ -285,6 +285,7 @@ void Replica::set_time(TimePoint now) {
   // A leader keeps its term through repeated stalls, and no timer would ever expire if each
   // counted.
   const Duration usual_stall = leader_ ? consensus_.get_leader_stall_time() : 0s;
+  if (now - now_ > get_timing().replica_timeout) farm_.record_own_stall(now_, now);
   if (now - now_ > get_timing().replica_timeout + usual_stall) farm_.restart_timers(now_, now);
   now_ = now;
 }

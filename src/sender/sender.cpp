@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/sliding_windows.h"
+#include "protocol/stall_meter.h"
 #include "sender/decision_journal.h"
 #include "sender/end_declaration.h"
 #include "sender/piece_table.h"
@@ -297,6 +298,8 @@ class Sender::Implementation {
     status.queues = output_.create_queue_report();
     status.queues.published_bytes_per_s =
         static_cast<std::uint64_t>(publication_rate_.get_amount_per_s(now));
+    status.queues.stall_samples = stalls_.get_samples(now);
+    output_.record_queue_report(status.queues);
     status.sequence = ++status_sequence_;
     status.queue_delay = to_microseconds(output_.get_queue_delay());
     status.is_ring_nearly_full = output_.is_ring_nearly_full();
@@ -382,6 +385,7 @@ class Sender::Implementation {
   TimePoint status_gap_time_ = kLongAgo;  // Of the latest status that ended a gap.
   TimePoint outcome_request_time_ = kLongAgo;
   RateWindow publication_rate_{kRateWindow};  // In bytes.
+  StallMeter stalls_{options_.timing};
   PieceTable table_;
   ReplicaSelector selector_;
   SnapshotCollector snapshots_{options_.timing};
@@ -470,7 +474,10 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
 }
 
 void Sender::advance_time(TimePoint now) {
-  if (!is_superseded()) implementation_->advance_time(now);
+  if (is_superseded()) return;
+  implementation_->stalls_.begin_step(now);
+  implementation_->advance_time(now);
+  implementation_->stalls_.end_step(get_next_deadline(), now);
 }
 
 TimePoint Sender::get_next_deadline() const {

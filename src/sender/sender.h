@@ -28,6 +28,8 @@ class SenderOutput {
   // discards with the ended attempt, or by their checksum.
   virtual void end_transfer(AttemptId attempt) = 0;
   virtual QueueReport create_queue_report() const { return {}; }
+  // Called with that report, as each status has it.
+  virtual void record_queue_report(const QueueReport& /*report*/) {}
   // The longest time for which bytes that are due have been waiting for this host's link or CPU.
   virtual Duration get_queue_delay() const { return {}; }
   virtual bool has_readout() const { return true; }

@@ -24,10 +24,18 @@ bool contains_node(const Target& nodes, TargetRole role, std::size_t index) {
          index < nodes.first_index + nodes.count;
 }
 
-bool has_fault(const Scenario& scenario, TargetRole role, std::size_t index, TimeInterval period) {
+// Only a pause stalls a process, and it puts no queue on a link.
+bool can_cause(const Fault& fault, Attribution attribution) {
+  const bool is_pause = fault.kind == FaultKind::kPause;
+  return attribution == Attribution::kCpu ? is_pause
+                                          : attribution != Attribution::kLink || !is_pause;
+}
+
+bool has_fault(const Scenario& scenario, TargetRole role, std::size_t index, TimeInterval period,
+               Attribution attribution) {
   return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
-    return contains_node(fault.target, role, index) && fault.start_time <= period.end &&
-           fault.start_time + fault.duration >= period.begin;
+    return contains_node(fault.target, role, index) && can_cause(fault, attribution) &&
+           fault.start_time <= period.end && fault.start_time + fault.duration >= period.begin;
   });
 }
 
@@ -37,8 +45,10 @@ bool names_no_healthy_node(const History& history, const Scenario& scenario,
                            const FramesDropped& drop, Duration time) {
   const Duration load_time = time - history.load_start_time;
   const auto is_at_fault = [&](TargetRole role, std::size_t index) {
-    return contains_node(get_bottleneck_nodes(scenario), role, index) ||
-           has_fault(scenario, role, index, {load_time - kSettlingTime, load_time});
+    return (scenario.links->bottleneck &&
+            contains_node(get_bottleneck_nodes(scenario), role, index)) ||
+           has_fault(scenario, role, index, {load_time - kSettlingTime, load_time},
+                     drop.attribution);
   };
   const bool are_senders_at_fault = std::ranges::all_of(
       drop.senders, [&](SenderId id) { return is_at_fault(TargetRole::kSenders, to_integer(id)); });
@@ -116,10 +126,14 @@ TimeInterval get_bottleneck_interval(const History& history, const Scenario& sce
 
 void count_attribution(History& history, const Scenario& scenario, const FramesDropped& drop,
                        Duration time) {
-  if (!is_overload_drop(history, scenario, drop, time)) return;
+  const bool is_stall_drop = scenario.profile == Profile::kSlowHosts &&
+                             (is_transfer_drop(drop) || drop.reason == Outcome::kMissingPiece);
+  if (!is_stall_drop && !is_overload_drop(history, scenario, drop, time)) return;
   std::string verdict = names_no_healthy_node(history, scenario, drop, time) ? "correct" : "wrong";
   if (drop.attribution == Attribution::kUndetermined) verdict = "undetermined";
   history.event_counts["drop_attribution." + verdict] += drop.range.last - drop.range.first + 1;
+  if (drop.attribution == Attribution::kCpu)
+    history.event_counts["drop_for_cpu"] += drop.range.last - drop.range.first + 1;
 }
 
 void check_drop_on_links(const History& history, const Scenario& scenario,

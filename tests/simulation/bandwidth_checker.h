@@ -9,7 +9,8 @@ namespace tfb::simulation {
 // Requires a bottleneck.
 TimeInterval get_bottleneck_interval(const History& history, const Scenario& scenario);
 
-// Counts the frames that an overload drops as correct, undetermined or wrong, by whom they name.
+// Counts the frames that an overload or slow hosts drop as correct, undetermined or wrong, by whom
+// they name.
 void count_attribution(History& history, const Scenario& scenario, const FramesDropped& drop,
                        Duration time);
 

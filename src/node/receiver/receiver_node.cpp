@@ -1,6 +1,7 @@
 #include "node/receiver/receiver_node.h"
 
 #include "base/log.h"
+#include "node/cpu_wait_log.h"
 #include "node/receiver/fault_injector.h"
 #include "node/receiver/file_directories.h"
 #include "node/receiver/frame_copier.h"
@@ -234,6 +235,9 @@ class ReceiverNode final : ReceiverOutput {
   }
   void test_paths(const std::vector<SenderId>& senders) override { transport_.test_paths(senders); }
 
+  void record_queue_report(const QueueReport& report) override {
+    cpu_wait_log_.record_report(report, loop_.get_time());
+  }
   void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) override {
     log_info("registered", {{"incarnation", to_integer(incarnation)}});
     transport_.connect_to_senders(receiver_id, incarnation);
@@ -286,6 +290,7 @@ class ReceiverNode final : ReceiverOutput {
   TimePoint file_check_time_;
   bool has_deleted_file_ = false;
   PauseMeter pause_meter_;
+  CpuWaitLog cpu_wait_log_{context_.config.timing};
   SlotWriter slot_writer_;
   FrameCopier copier_;
   PieceReceiver transport_;

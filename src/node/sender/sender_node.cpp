@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "node/cpu_wait_log.h"
 #include "node/replica_links.h"
 #include "node/sender/piece_quarantine.h"
 #include "node/sender/sender_metrics.h"
@@ -147,6 +148,9 @@ class SenderNode final : SenderOutput {
   }
   void end_transfer(AttemptId attempt) override { transport_.end_transfer(attempt); }
   QueueReport create_queue_report() const override { return transport_.create_queue_report(); }
+  void record_queue_report(const QueueReport& report) override {
+    cpu_wait_log_.record_report(report, loop_.get_time());
+  }
   Duration get_queue_delay() const override { return transport_.get_backlog().longest_wait; }
   bool is_ring_nearly_full() const override { return buffer_monitor_.is_nearly_full(); }
   bool has_readout() const override { return has_readout_; }
@@ -189,6 +193,7 @@ class SenderNode final : SenderOutput {
   ReplicaLinks links_;
   Sender sender_;
   std::unique_ptr<MetricsServer> metrics_server_;
+  CpuWaitLog cpu_wait_log_{context_.config.timing};
   TimePoint file_check_time_ = kLongAgo;
   TimePoint readout_check_time_ = kLongAgo;
   bool had_deleted_files_ = false;

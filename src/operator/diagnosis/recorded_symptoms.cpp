@@ -242,6 +242,9 @@ class SymptomReader {
   Symptom& add_transfer_symptom(const FramesDropped& event) {
     const auto receiver =
         event.receiver_id ? std::optional(get_node_id(*event.receiver_id)) : std::nullopt;
+    // Either end may be healthy, so neither is responsible.
+    if (event.reason == Outcome::kNoBandwidth && event.attribution == Attribution::kPath)
+      return add_symptom(FaultCause::kNoBandwidth, {}, get_node_ids(event.senders));
     if (event.attribution == Attribution::kLink || event.attribution == Attribution::kCpu ||
         (event.reason == Outcome::kNoBandwidth && event.attribution != Attribution::kUnreachable)) {
       std::vector<NodeId> nodes = get_node_ids(event.senders);
@@ -259,6 +262,7 @@ class SymptomReader {
       case Outcome::kNoCredit:
         return add_symptom(FaultCause::kNoFreeSlot, {});
       case Outcome::kMissingPiece:
+        if (event.attribution == Attribution::kCpu) return add_transfer_symptom(event);
         return add_symptom(nodes.empty() ? FaultCause::kRunStopped : FaultCause::kMissingPieces,
                            nodes);
       case Outcome::kSenderOverflow:
@@ -579,7 +583,8 @@ std::vector<Symptom> find_recorded_symptoms(LedgerSession& ledger,
     if (is_outage(symptom.cause)) outages.emplace(symptom.nodes.front(), symptom);
   }
   for (Symptom& symptom : reader.symptoms) {
-    if (is_explained_by_outage(symptom.cause)) attribute_to_outage(symptom, outages);
+    if (is_explained_by_outage(symptom.cause) || symptom.attribution == Attribution::kCpu)
+      attribute_to_outage(symptom, outages);
   }
   outages.merge(reader.pauses);
   attribute_reconnections(ledger, outages, reader.symptoms, reader.registration_times,

@@ -532,10 +532,6 @@ void AttemptMonitor::record_timeout(AttemptId id, const Attempt& attempt, Revoca
   } else {
     lag_start_times_[id] = now - get_lag(attempt, now);
   }
-  if (Failure failure = describe_failure(attempt, now);
-      failure.duration > history.longest_failure.duration) {
-    history.longest_failure = std::move(failure);
-  }
   spent_retry_count_ += std::min(get_retry_budget(), 1.0);
   latest_start_time_ = now;
   const Timing& timing = context_.timing;
@@ -647,34 +643,28 @@ std::vector<SenderId> AttemptMonitor::list_missing_senders(AttemptId id) const {
   return entry == attempts_.end() ? std::vector<SenderId>() : entry->second.missing_senders;
 }
 
+std::vector<ReceiverId> AttemptMonitor::list_oldest_receivers(std::size_t max_count) const {
+  std::vector<ReceiverId> receivers;
+  max_count = std::min(max_count, open_count_);
+  for (auto next = attempts_.begin(); receivers.size() < max_count; ++next) {
+    if (next->second.is_in_window) receivers.push_back(next->second.receiver_id);
+  }
+  return receivers;
+}
+
 bool AttemptMonitor::is_overtaken(AttemptId id, TimePoint now) const {
+  return describe_failure(id, now) && has_later_success(attempts_.at(id), now);
+}
+
+std::optional<AttemptMonitor::Failure> AttemptMonitor::describe_failure(AttemptId id,
+                                                                        TimePoint now) const {
   const auto entry = attempts_.find(id);
-  return entry != attempts_.end() && has_later_success(entry->second, now) &&
-         describe_failure(entry->second, now).duration > 0ns;
-}
-
-AttemptMonitor::Failure AttemptMonitor::describe_failure(const Attempt& attempt,
-                                                         TimePoint now) const {
-  if (attempt.start_time == kLongAgo) return {};
-  if (is_silent(attempt, now)) {
-    return {attempt.receiver_id,
-            {},
-            now - std::max(attempt.report_due_time, context_.farm.get_restart_time())};
-  }
-  if (!attempt.is_stalled()) return {};
-  return {attempt.receiver_id, attempt.missing_senders, now - attempt.start_time};
-}
-
-AttemptMonitor::Failure AttemptMonitor::find_longest_failure(FrameId frame_id, AttemptId id,
-                                                             TimePoint now) const {
-  const auto open = attempts_.find(id);
-  Failure failure = open == attempts_.end() ? Failure{} : describe_failure(open->second, now);
-  const auto history = retry_histories_.find(frame_id);
-  if (history != retry_histories_.end() &&
-      history->second.longest_failure.duration > failure.duration) {
-    return history->second.longest_failure;
-  }
-  return failure;
+  if (entry == attempts_.end() || entry->second.start_time == kLongAgo) return std::nullopt;
+  const Attempt& attempt = entry->second;
+  if (is_silent(attempt, now))
+    return Failure{attempt.receiver_id, {}, attempt.report_due_time, now};
+  if (!attempt.is_stalled()) return std::nullopt;
+  return Failure{attempt.receiver_id, attempt.missing_senders, attempt.start_time, now};
 }
 
 }  // namespace tfb

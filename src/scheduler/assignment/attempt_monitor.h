@@ -66,6 +66,8 @@ class AttemptMonitor {
   AttemptId get_group_id(AttemptId id) const;
   // Those whose pieces the attempt lacked at its latest report.
   std::vector<SenderId> list_missing_senders(AttemptId id) const;
+  // Those of the `max_count` oldest attempts in the window, oldest first.
+  std::vector<ReceiverId> list_oldest_receivers(std::size_t max_count) const;
   // True if the attempt has stalled or is silent, although later ones have succeeded.
   bool is_overtaken(AttemptId id, TimePoint now) const;
 
@@ -73,11 +75,11 @@ class AttemptMonitor {
   struct Failure {
     ReceiverId receiver_id{};
     std::vector<SenderId> senders;  // Those that stalled it. Empty if its receiver did.
-    Duration duration{};
+    TimePoint start_time;
+    TimePoint end_time;
   };
 
-  // The longest among the frame's revoked attempts and its open one, which is `id` or 0.
-  Failure find_longest_failure(FrameId frame_id, AttemptId id, TimePoint now) const;
+  std::optional<Failure> describe_failure(AttemptId id, TimePoint now) const;
   // A receiver whose report is overdue, if the farm is stalled and no attempt was reported since.
   std::optional<ReceiverId> find_silent_receiver(TimePoint now) const {
     return is_stalled(now) ? silent_receiver_ : std::nullopt;
@@ -136,7 +138,6 @@ class AttemptMonitor {
   struct RetryHistory {
     bool has_exceeded_budget = false;
     Duration min_duration = Duration::max();  // The shortest forecast of one that advanced.
-    Failure longest_failure;
   };
 
   double get_retry_budget() const;
@@ -148,7 +149,6 @@ class AttemptMonitor {
   bool is_as_fast_as_retry(const Attempt& attempt, TimePoint now) const;
   bool is_retry_in_vain(const Attempt& attempt, TimePoint now) const;
   bool is_silent(const Attempt& attempt, TimePoint now) const;
-  Failure describe_failure(const Attempt& attempt, TimePoint now) const;
   TimePoint get_expected_end_time(const Attempt& attempt) const;
   bool has_working_paths(const Attempt& attempt) const;
   void form_group(FrameMap<Attempt, AttemptId>::MutableIterator first);

@@ -2,220 +2,279 @@
 
 #include <algorithm>
 
-#include "scheduler/state/usable_slots.h"
-
 namespace tfb {
 
 namespace {
 
-template <typename Id>
-struct LongestQueue {
-  Id node_id{};
-  Attribution kind = Attribution::kUndetermined;
-  Duration duration{};
-};
-
-bool is_selected(const PolicyContext& context, ReceiverId receiver_id) {
-  const ClusterState& state = context.state;
-  return to_integer(receiver_id) < state.receivers.size() &&
-         context.partition.has_receiver(state.get_receiver(receiver_id));
-}
-
-Duration get_queue_duration(const StatedQueues& queues, Attribution kind, bool counts_busy_link,
-                            TimePoint now) {
-  if (kind == Attribution::kCpu) return queues.cpu.get_duration(now);
-  return std::max(queues.link.get_duration(now),
-                  counts_busy_link ? queues.busy_link.get_duration(now) : 0ns);
-}
-
-template <typename Id, typename Predicate>
-LongestQueue<Id> find_longest_queue(const std::map<Id, StatedQueues>& nodes,
-                                    const Predicate& is_in_run, bool counts_busy_link,
-                                    TimePoint now) {
-  LongestQueue<Id> longest;
-  for (const Attribution kind : {Attribution::kLink, Attribution::kCpu}) {
-    for (const auto& [node_id, queues] : nodes) {
-      const Duration duration = get_queue_duration(queues, kind, counts_busy_link, now);
-      if (duration > longest.duration && is_in_run(node_id)) longest = {node_id, kind, duration};
-    }
-  }
-  return longest;
-}
-
-// Without those that have lasted at most half as long as another.
-template <typename Predicate>
-std::size_t count_host_queues(const std::map<SenderId, StatedQueues>& senders,
-                              const Predicate& is_in_run, TimePoint now) {
-  std::vector<Duration> durations;
-  for (const auto& [sender_id, queues] : senders) {
-    if (is_in_run(sender_id)) durations.push_back(queues.busy_link.get_duration(now));
-  }
-  const Duration longest = durations.empty() ? 0ns : std::ranges::max(durations);
-  return std::ranges::count_if(durations, [&](Duration value) { return 2 * value > longest; });
-}
-
-// Those that the receiver cannot connect to, or that have stalled one of its attempts.
-std::vector<SenderId> list_failed_senders(const ReceiverReport& report) {
-  std::vector<SenderId> senders = report.disconnected_senders;
-  for (const SlotReport& slot : report.slots) {
-    if (!slot.forecast || !slot.forecast->is_stalled) continue;
-    std::vector<SenderId> merged;
-    std::ranges::set_union(
-        senders, slot.overdue_senders.empty() ? slot.missing_senders : slot.overdue_senders,
-        std::back_inserter(merged));
-    senders = std::move(merged);
-  }
-  return senders;
+template <typename Id, typename History>
+const History& find_history(const std::map<Id, History>& histories, Id id) {
+  static const History empty;
+  const auto entry = histories.find(id);
+  return entry == histories.end() ? empty : entry->second;
 }
 
 }  // namespace
 
-void DropAttribution::update_evidence(TimePoint now) {
-  bottleneck_ = find_bottleneck(now);
-  update_outages(now);
-}
+// Gives each sample to the causes of the first rank that has one for it.
+class DropAttribution::Tally {
+ public:
+  Tally(SampleMask samples, const SampleGrid& grid) : grid_(grid), free_samples_(samples) {}
 
-void DropAttribution::update_outages(TimePoint now) {
-  std::erase_if(outages_, [&](const auto& entry) {
-    return now - entry.second.end_time > context_.timing.frame_deadline;
-  });
-  const FarmMonitor& farm = context_.farm;
-  for (const SenderId sender_id : context_.partition.run.senders) {
-    const SenderHealth& sender = farm.get_sender(sender_id);
-    if (sender.has_exited || farm.get_sender_liveness(sender_id, now) == Liveness::kDown)
-      record_outage(sender_id, sender.status_time, now);
+  const SampleGrid& get_grid() const { return grid_; }
+  // During `samples`, the frame waited for no other sender than these.
+  void restrict_senders(const std::vector<SenderId>& senders, SampleMask samples) {
+    restrictions_.emplace_back(&senders, samples);
   }
-  for (const SenderId sender_id : list_unreached_senders(now))
-    record_outage(sender_id, attempts_.get_senders().get_cut_time(sender_id), now);
-}
+  void add_sender(Attribution attribution, SenderId id, SampleMask samples) {
+    for (const auto& [senders, restricted_samples] : restrictions_) {
+      if (!std::ranges::binary_search(*senders, id)) samples &= ~restricted_samples;
+    }
+    add_node(sender_causes_.at(to_integer(attribution)), to_integer(id), samples);
+  }
+  void add_receiver(Attribution attribution, ReceiverId id, SampleMask samples) {
+    add_node(receiver_causes_.at(to_integer(attribution)), to_integer(id), samples);
+  }
+  void end_rank() { free_samples_ &= ~taken_samples_; }
+  SampleMask get_free_samples() const { return free_samples_; }
 
-void DropAttribution::record_outage(SenderId sender_id, TimePoint start_time, TimePoint now) {
-  Outage& outage = outages_.try_emplace(sender_id, Outage{start_time, now}).first->second;
-  const bool is_continued = start_time <= outage.end_time;
-  outage = {is_continued ? std::min(outage.start_time, start_time) : start_time, now};
-}
+  // It names the senders that have over half as many samples as the first, or the first receiver.
+  Result find_longest_cause() const {
+    Result result;
+    for (const auto* causes : {&sender_causes_, &receiver_causes_}) {
+      for (const Attribution kind :
+           {Attribution::kUnreachable, Attribution::kCpu, Attribution::kLink}) {
+        const Cause& cause = causes->at(to_integer(kind));
+        if (grid_.get_duration(cause.samples) <= result.duration) continue;
+        result = {.attribution = kind, .duration = grid_.get_duration(cause.samples)};
+        const auto count_samples = [](const auto& entry) { return std::popcount(entry.second); };
+        const auto first = std::ranges::max_element(cause.nodes, {}, count_samples);
+        if (causes == &receiver_causes_) {
+          result.receiver_id = static_cast<ReceiverId>(first->first);
+          continue;
+        }
+        for (const auto& entry : cause.nodes) {
+          if (2 * count_samples(entry) > count_samples(*first))
+            result.senders.push_back(static_cast<SenderId>(entry.first));
+        }
+      }
+    }
+    return result;
+  }
 
-// Those that most receivers fail to reach, and that have no contact with any: the losses of the
-// receivers' own links also stall attempts and dials. A receiver that is idle does not know. One
-// that is full counts in favour of every sender, because no retry can test it.
-std::vector<SenderId> DropAttribution::list_unreached_senders(TimePoint now) const {
-  std::vector<SenderId> senders = attempts_.get_senders().list_cut_senders(now);
-  std::erase_if(senders,
-                [&](SenderId id) { return context_.farm.get_queues().has_data_contact(id); });
-  if (senders.empty() || !attempts_.is_stalled(now)) return {};
+ private:
+  struct Cause {
+    SampleMask samples = 0;
+    std::map<std::uint32_t, SampleMask> nodes;
+  };
+  using Causes = std::array<Cause, to_integer(Attribution::kCount)>;
+
+  void add_node(Cause& cause, std::uint32_t node_index, SampleMask samples) {
+    samples &= free_samples_;
+    if (samples == 0) return;
+    taken_samples_ |= samples;
+    cause.samples |= samples;
+    cause.nodes[node_index] |= samples;
+  }
+
+  SampleGrid grid_;
+  SampleMask free_samples_;
+  SampleMask taken_samples_ = 0;
+  std::vector<std::pair<const std::vector<SenderId>*, SampleMask>> restrictions_;
+  Causes sender_causes_;
+  Causes receiver_causes_;
+};
+
+bool DropAttribution::is_selected(ReceiverId receiver_id) const {
   const ClusterState& state = context_.state;
-  std::vector<std::size_t> failure_counts(state.senders.size());
-  std::size_t receiver_count = 0;
-  for (const auto& [name, receiver_id] : state.receiver_ids) {
-    if (&state.get_partition(receiver_id) != &context_.partition ||
-        !context_.farm.is_receiver_up(state, receiver_id, now)) {
-      continue;
-    }
-    const ReceiverRecord& receiver = state.get_receiver(receiver_id);
-    const ReceiverReport& report = context_.farm.get_receiver(receiver_id).report;
-    const std::vector<SenderId> failed_senders = list_failed_senders(report);
-    for (const SenderId sender_id : failed_senders) {
-      if (to_integer(sender_id) < failure_counts.size()) ++failure_counts[to_integer(sender_id)];
-    }
-    receiver_count +=
-        !failed_senders.empty() || receiver.frames.size() >= count_usable_slots(receiver) ||
-        std::ranges::count(report.slots, SlotStatus::kBuilding, &SlotReport::status) > 0;
+  return to_integer(receiver_id) < state.receivers.size() &&
+         context_.partition.has_receiver(state.get_receiver(receiver_id));
+}
+
+// Hosts that limit the rate to each receiver give most senders a queue, on links that are idle.
+bool DropAttribution::are_host_queues_rare(const SampleGrid& grid) const {
+  std::vector<int> counts;
+  for (const auto& [sender_id, queues] : context_.farm.get_queues().get_senders()) {
+    if (context_.partition.run.contains_sender(sender_id))
+      counts.push_back(std::popcount(queues.busy_link.get_samples(grid)));
   }
-  std::erase_if(senders,
-                [&](SenderId id) { return 2 * failure_counts[to_integer(id)] <= receiver_count; });
-  return senders;
+  const int max_count = counts.empty() ? 0 : std::ranges::max(counts);
+  return 2 * std::ranges::count_if(counts, [&](int count) { return 2 * count > max_count; }) <=
+         std::ssize(context_.partition.run.senders);
 }
 
 // A few frames in a row keep any link busy. The links are the limit only if that holds for half of
 // the receivers in service.
-std::optional<ReceiverId> DropAttribution::find_busy_receiver(TimePoint now) const {
+bool DropAttribution::are_receiver_links_busy(const SampleGrid& grid, TimePoint now) const {
   const ClusterState& state = context_.state;
-  LongestQueue<ReceiverId> longest;
-  std::ptrdiff_t busy_count = 0;
-  for (const auto& [receiver_id, queues] : context_.farm.get_queues().get_receivers()) {
-    const Duration duration = queues.busy_link.get_duration(now);
-    if (duration == 0ns || !is_selected(context_, receiver_id)) continue;
-    ++busy_count;
-    if (duration > longest.duration) longest = {receiver_id, Attribution::kLink, duration};
-  }
+  const auto busy_count =
+      std::ranges::count_if(context_.farm.get_queues().get_receivers(), [&](const auto& entry) {
+        return entry.second.busy_link.get_samples(grid) != 0 && is_selected(entry.first);
+      });
   const auto is_in_service = [&](const auto& entry) {
     const ReceiverRecord& receiver = state.get_receiver(entry.second);
     return context_.partition.has_receiver(receiver) && receiver.accepts_frames() &&
            context_.farm.is_receiver_up(state, entry.second, now);
   };
-  if (busy_count == 0 || 2 * busy_count < std::ranges::count_if(state.receiver_ids, is_in_service))
-    return std::nullopt;
-  return longest.node_id;
+  return busy_count > 0 &&
+         2 * busy_count >= std::ranges::count_if(state.receiver_ids, is_in_service);
+}
+
+SampleMask DropAttribution::get_link_samples(const StatedQueues& queues, NodeRole role,
+                                             const SampleGrid& grid) const {
+  const bool counts_busy_link =
+      role == NodeRole::kSender ? counts_busy_senders_ : counts_busy_receivers_;
+  return queues.link.get_samples(grid) |
+         (counts_busy_link ? queues.busy_link.get_samples(grid) : 0);
+}
+
+// A sender's declared stall explains its silence, and so does a full queue, which loses statuses.
+void DropAttribution::add_sender_outages(Tally& tally) const {
+  const SampleGrid& grid = tally.get_grid();
+  const auto& senders = context_.farm.get_queues().get_senders();
+  for (const auto& [id, queues] : senders) {
+    if (context_.partition.run.contains_sender(id))
+      tally.add_sender(Attribution::kCpu, id, queues.stalls.get_samples(grid));
+  }
+  for (const auto& [id, outages] : waits_.get_sender_outages()) {
+    const StatedQueues& queues = find_history(senders, id);
+    SampleMask explained = queues.stalls.get_samples(grid) | queues.cpu.get_samples(grid);
+    if (context_.farm.get_queues().has_data_contact(id))
+      explained |= get_link_samples(queues, NodeRole::kSender, grid);
+    tally.add_sender(Attribution::kUnreachable, id, outages.get_samples(grid) & ~explained);
+  }
+  tally.end_rank();
+}
+
+// A queue that has lasted at most half as long as another is a burst, or a consequence.
+void DropAttribution::add_sender_queues(Tally& tally) const {
+  const SampleGrid& grid = tally.get_grid();
+  std::vector<std::tuple<Attribution, SenderId, SampleMask>> statements;
+  for (const auto& [id, queues] : context_.farm.get_queues().get_senders()) {
+    if (!context_.partition.run.contains_sender(id)) continue;
+    statements.emplace_back(Attribution::kCpu, id, queues.cpu.get_samples(grid));
+    statements.emplace_back(Attribution::kLink, id,
+                            get_link_samples(queues, NodeRole::kSender, grid));
+  }
+  int max_count = 0;
+  for (const auto& [kind, id, samples] : statements)
+    max_count = std::max(max_count, std::popcount(samples));
+  for (const auto& [kind, id, samples] : statements) {
+    if (2 * std::popcount(samples) > max_count) tally.add_sender(kind, id, samples);
+  }
+  tally.end_rank();
+}
+
+// Adds what the receiver has declared for `samples`.
+void DropAttribution::add_receiver_waits(ReceiverId receiver_id, SampleMask samples,
+                                         Tally& tally) const {
+  const SampleGrid& grid = tally.get_grid();
+  const StatedQueues& queues =
+      find_history(context_.farm.get_queues().get_receivers(), receiver_id);
+  const SampleMask cpu = queues.stalls.get_samples(grid) | queues.cpu.get_samples(grid);
+  tally.add_receiver(Attribution::kCpu, receiver_id, samples & cpu);
+  tally.add_receiver(Attribution::kLink, receiver_id,
+                     samples & ~cpu & get_link_samples(queues, NodeRole::kReceiver, grid));
 }
 
 // Every frame needs every sender, so a sender's queue limits the farm, while one receiver's need
-// not. A queue that has lasted at most half as long as another is a burst, or a consequence.
-DropAttribution::Result DropAttribution::find_bottleneck(TimePoint now) const {
-  const QueueMonitor& queues = context_.farm.get_queues();
-  const auto has_sender = [&](SenderId id) { return context_.partition.run.contains_sender(id); };
-  const auto has_receiver = [&](ReceiverId id) { return is_selected(context_, id); };
-  // Hosts that limit the rate to each receiver give most senders a queue, on links that are idle.
-  const bool is_minority = 2 * count_host_queues(queues.get_senders(), has_sender, now) <=
-                           context_.partition.run.senders.size();
-  const auto sender = find_longest_queue(queues.get_senders(), has_sender, is_minority, now);
-  const auto receiver = find_longest_queue(queues.get_receivers(), has_receiver, false, now);
-  if (receiver.duration > 0ns && receiver.duration >= 2 * sender.duration)
-    return {receiver.kind, {}, receiver.node_id};
-  if (sender.duration == 0ns) {
-    // The queues in most senders' hosts may as well be the limit.
-    const auto receiver_id = is_minority ? find_busy_receiver(now) : std::nullopt;
-    return receiver_id ? Result{Attribution::kLink, {}, receiver_id} : Result{};
+// not. A stall is no limit of the rate.
+void DropAttribution::update_bottleneck(TimePoint now) {
+  const SampleGrid grid(context_.timing, now);
+  counts_busy_senders_ = are_host_queues_rare(grid);
+  // The queues in most senders' hosts may as well be the limit.
+  counts_busy_receivers_ = counts_busy_senders_ && are_receiver_links_busy(grid, now);
+  Tally tally(grid.select_samples(now - kRateWindow), grid);
+  add_sender_queues(tally);
+  for (const auto& [id, queues] : context_.farm.get_queues().get_receivers()) {
+    if (is_selected(id)) add_receiver_waits(id, ~queues.stalls.get_samples(grid), tally);
   }
-  Result result{sender.kind};
-  for (const auto& [sender_id, stated] : queues.get_senders()) {
-    if (2 * get_queue_duration(stated, sender.kind, is_minority, now) > sender.duration &&
-        has_sender(sender_id))
-      result.senders.push_back(sender_id);
-  }
-  return result;
+  bottleneck_ = tally.find_longest_cause();
 }
 
-std::vector<SenderId> DropAttribution::list_senders_with_outage(const FrameTracker::Frame& frame,
-                                                                Duration min_duration) const {
-  std::vector<SenderId> senders;
-  for (const auto& [sender_id, outage] : outages_) {
-    if (outage.end_time - std::max(outage.start_time, frame.first_piece_time) > min_duration)
-      senders.push_back(sender_id);
+DropAttribution::Result DropAttribution::tally_waits(
+    SampleMask samples, const std::vector<AttemptMonitor::Failure>& failures,
+    const SampleGrid& grid) const {
+  Tally tally(samples, grid);
+  const auto add_silence = [&](ReceiverId id, SampleMask silence) {
+    add_receiver_waits(id, silence, tally);
+    tally.end_rank();
+    // A full queue also loses reports, and with them the statements.
+    const StatedQueues& queues = find_history(context_.farm.get_queues().get_receivers(), id);
+    const bool has_queue = queues.link.get_samples(grid) != 0;
+    tally.add_receiver(has_queue ? Attribution::kLink : Attribution::kUnreachable, id, silence);
+    tally.end_rank();
+  };
+  const auto get_samples = [&](const AttemptMonitor::Failure& failure) {
+    return grid.select_samples(failure.start_time, failure.end_time);
+  };
+  SampleMask stall_samples = 0;
+  for (const AttemptMonitor::Failure& failure : failures) {
+    if (failure.senders.empty()) {
+      add_silence(failure.receiver_id, get_samples(failure));
+    } else {
+      tally.restrict_senders(failure.senders, get_samples(failure));
+      stall_samples |= get_samples(failure);
+    }
   }
-  return senders;
+  add_sender_outages(tally);
+  for (const auto& [id, outages] : waits_.get_receiver_outages())
+    add_silence(id, outages.get_samples(grid));
+  add_sender_queues(tally);
+  for (const AttemptMonitor::Failure& failure : failures)
+    add_receiver_waits(failure.receiver_id, get_samples(failure), tally);
+  for (const auto& [id, history] : waits_.get_awaited_receivers())
+    add_receiver_waits(id, history.get_samples(grid) & ~stall_samples, tally);
+  tally.end_rank();
+  Result result = tally.find_longest_cause();
+  const Duration min_duration = scale_duration(grid.get_duration(samples), kSlackShare);
+  const Duration stall_duration = grid.get_duration(stall_samples & tally.get_free_samples());
+  if (stall_duration > result.duration) {
+    const auto& longest = *std::ranges::max_element(failures, {}, [&](const auto& failure) {
+      return std::popcount(get_samples(failure) & tally.get_free_samples());
+    });
+    result = {Attribution::kPath, longest.senders, longest.receiver_id, stall_duration};
+  }
+  if (result.duration > min_duration) return result;
+  // This locates the wait least well, so it does not compete with the others.
+  const WaitRecorder::SlowPaths& paths = waits_.get_slow_paths();
+  const Duration duration = grid.get_duration(samples & paths.history.get_samples(grid));
+  if (duration <= min_duration) return {};
+  return {Attribution::kPath, paths.senders, paths.receiver_id, duration};
 }
 
-DropAttribution::Result DropAttribution::attribute_drop(FrameKey key, Outcome reason,
-                                                        TimePoint now) const {
-  const FrameTracker::Frame& frame = context_.tracker.get_frames().at(key.frame_id);
-  // A fault that took less of the complete frame's time does not explain its drop.
-  const Duration min_duration = scale_duration(now - frame.last_piece_time, kSlackShare);
-  if (auto senders = list_senders_with_outage(frame, min_duration); !senders.empty()) {
-    // A full queue also loses its sender's statuses.
-    if (reason == Outcome::kNoBandwidth && std::ranges::includes(bottleneck_.senders, senders))
-      return bottleneck_;
-    return {Attribution::kUnreachable, std::move(senders)};
+DropAttribution::Result DropAttribution::find_longest_wait(FrameKey key, TimePoint start_time,
+                                                           bool is_overload, TimePoint now) const {
+  const SampleGrid grid(context_.timing, now);
+  const SampleMask samples = grid.select_samples(start_time) & ~waits_.get_scheduler_waits(grid);
+  if (const FrameRecord* record = context_.state.find_frame(key)) {
+    auto failures = waits_.list_failures(key.frame_id, record->attempt, now);
+    // The losses of a full queue stall the attempts on healthy paths.
+    if (is_overload || bottleneck_.attribution != Attribution::kUndetermined)
+      std::erase_if(failures, [](const auto& failure) { return !failure.senders.empty(); });
+    if (!failures.empty()) return tally_waits(samples, failures, grid);
   }
-  if (const auto receiver_id = attempts_.find_silent_receiver(now))
-    return {Attribution::kUnreachable, {}, receiver_id};
-  if (bottleneck_.attribution != Attribution::kUndetermined || reason == Outcome::kNoBandwidth)
-    return bottleneck_;
-  const FrameRecord* record = context_.state.find_frame(key);
-  if (record == nullptr) return {};
-  auto failure = attempts_.find_longest_failure(key.frame_id, record->attempt, now);
-  if (failure.duration <= min_duration) return {};
-  return {failure.senders.empty() ? Attribution::kUnreachable : Attribution::kPath,
-          std::move(failure.senders), failure.receiver_id};
+  if (shared_result_.time != now || shared_result_.samples != samples)
+    shared_result_ = {now, samples, tally_waits(samples, {}, grid)};
+  return shared_result_.result;
 }
 
-DropFrames DropAttribution::create_drop(FrameKey key, Outcome reason, TimePoint now) const {
-  Result result = attribute_drop(key, reason, now);
-  return {key.run_id,
-          {key.frame_id, key.frame_id},
-          reason,
-          std::move(result.senders),
-          result.receiver_id,
-          result.attribution};
+std::optional<Attribution> DropAttribution::find_sender_cause(SenderId sender_id,
+                                                              TimePoint start_time,
+                                                              TimePoint end_time,
+                                                              TimePoint now) const {
+  const SampleGrid grid(context_.timing, now);
+  const SampleMask samples = grid.select_samples(start_time, end_time);
+  const StatedQueues& queues = find_history(context_.farm.get_queues().get_senders(), sender_id);
+  const SampleMask cpu = samples & (queues.stalls.get_samples(grid) | queues.cpu.get_samples(grid));
+  const SampleMask outages = find_history(waits_.get_sender_outages(), sender_id).get_samples(grid);
+  const std::array causes{
+      std::pair(std::popcount(cpu), Attribution::kCpu),
+      std::pair(std::popcount(samples & ~cpu & outages), Attribution::kUnreachable),
+      std::pair(std::popcount(samples & ~cpu & get_link_samples(queues, NodeRole::kSender, grid)),
+                Attribution::kLink)};
+  const auto [count, attribution] = std::ranges::max(causes);
+  if (count <= kSlackShare * std::popcount(samples)) return std::nullopt;
+  return attribution;
 }
 
 }  // namespace tfb

@@ -560,9 +560,12 @@ bool FrameAssigner::has_credit() const {
   return parts_.turns.get_trusted_count() + parts_.turns.get_suspect_count() > 0;
 }
 
-// The time for which the window holds a frame is no wait for credit.
+// The time for which the window holds a frame is no wait for credit, nor that in which assignments
+// hold the credit because the log does not commit them.
 bool FrameAssigner::is_credit_wait_over(const Wait& wait, TimePoint now) const {
-  return now - std::max(wait.start_time, window_full_time_) >= context_.timing.credit_wait;
+  return now - std::max(
+                   {wait.start_time, window_full_time_, parts_.expiry.get_log_stall_time(now)}) >=
+         context_.timing.credit_wait;
 }
 
 // If only the youngest frame is tried, each is replaced before its own wait for credit is over.

@@ -46,8 +46,9 @@ FrameDispatcher::FrameDispatcher(const ClusterState& state, const PartitionState
       admission_(context_.get_estimates().flow, timing),
       attempts_(context_, admission_, context_.get_estimates().recent_lag),
       prober_(state, partition, farm, turns_),
-      attribution_(context_, attempts_),
-      expiry_(context_, attempts_, attribution_, limiter_),
+      waits_(context_, attempts_),
+      attribution_(context_, waits_),
+      expiry_(context_, attempts_, waits_, attribution_, limiter_),
       assigner_(context_, {admission_, attempts_, expiry_, load_, limiter_, turns_, prober_},
                 propose_command_),
       check_time_(now),
@@ -80,6 +81,7 @@ void FrameDispatcher::record_completion(const CompleteFrame& completion, TimePoi
 
 void FrameDispatcher::record_commit(LogPosition position, TimePoint now) {
   prober_.record_commit(position);
+  waits_.record_commit(position, now);
   attempts_.record_commit(position, now);
 }
 
@@ -108,6 +110,7 @@ void FrameDispatcher::handle_event(const LedgerEvent& event, TimePoint now) {
                           get_known_bytes(assignment), now);
   };
   const auto handle_revocation = [&](const AttemptRevoked& revocation) {
+    waits_.record_revocation(revocation.key.frame_id, revocation.attempt, now);
     attempts_.remove_attempt(revocation.attempt);
     if (&state_.get_partition(revocation.receiver_id) == &partition_)
       turns_.record_revocation(revocation.receiver_id);
@@ -208,7 +211,8 @@ void FrameDispatcher::check_frames(bool awaits_claims, TimePoint now) {
     tracker_.set_frame_rate(load_.get_frame_rate_hz());
     turns_.set_spare_retry_count(attempts_.count_spare_retries());
     turns_.update_suspects(now);
-    attribution_.update_evidence(now);
+    waits_.record_waits(now);
+    attribution_.update_bottleneck(now);
     admission_.set_parallel_link_count(count_parallel_links(now));
     for (const ReceiverId id : prober_.select_receivers(now))
       propose_command_(ProbeReceiver{id}, now);
@@ -258,7 +262,7 @@ void FrameDispatcher::revoke_failed_attempts(TimePoint now) {
   for (const RevokeAttempt& revocation :
        attempts_.find_failed_attempts(turns_.get_trusted_count(), can_retry, now)) {
     const bool is_own_fault = revocation.cause != RevocationCause::kMissingSenders;
-    if (is_own_fault || !attribution_.has_outage(revocation.missing_senders))
+    if (is_own_fault || !waits_.has_outage(revocation.missing_senders))
       begin_backoff(*state_.find_frame(revocation.key), is_own_fault, now);
     propose_command_(revocation, now);
   }
@@ -305,7 +309,7 @@ void FrameDispatcher::drop_expired_frames(TimePoint now) {
       // the next attempt.
       if (frame->receiver_id && drop.reason == Outcome::kTransferTimeout &&
           attempts_.is_stalled(now) &&
-          !attribution_.has_outage(attempts_.list_missing_senders(frame->attempt)))
+          !waits_.has_outage(attempts_.list_missing_senders(frame->attempt)))
         begin_backoff(*frame, /*is_own_fault=*/true, now);
     }
     propose_command_(drop, now);

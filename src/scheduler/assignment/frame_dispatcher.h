@@ -27,6 +27,7 @@ class FrameDispatcher {
   void record_pieces(const SenderStatus& status, TimePoint now);
   void record_progress(const SlotReport& slot, TimePoint time) {
     attempts_.record_progress(slot, time);
+    waits_.record_progress(slot, time);
   }
 
   bool is_check_due(TimePoint now) const { return now >= check_time_; }
@@ -69,6 +70,7 @@ class FrameDispatcher {
   AdmissionController admission_;
   AttemptMonitor attempts_;
   LookaheadProber prober_;
+  WaitRecorder waits_;
   DropAttribution attribution_;
   FrameExpiry expiry_;
   FrameAssigner assigner_;

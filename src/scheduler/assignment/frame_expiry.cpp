@@ -47,9 +47,13 @@ Duration FrameExpiry::get_election_time(const FrameTracker::Frame& frame) const 
   return context_.term_start_time - std::max(frame.first_piece_time, context_.outage_start_time);
 }
 
-Duration FrameExpiry::get_outage_time(const FrameTracker::Frame& frame) const {
-  return std::max(get_election_time(frame),
-                  context_.farm.get_stall_overlap(frame.first_piece_time));
+// The samples cover only the last frame_deadline of an older frame.
+Duration FrameExpiry::get_outage_time(const FrameTracker::Frame& frame, TimePoint now) const {
+  const SampleGrid grid(context_.timing, now);
+  const SampleMask waits =
+      waits_.get_scheduler_waits(grid) & grid.select_samples(frame.first_piece_time);
+  return std::max({grid.get_duration(waits), get_election_time(frame),
+                   context_.farm.get_stall_overlap(frame.first_piece_time)});
 }
 
 bool FrameExpiry::is_before_run(TimePoint first_piece_time, TimePoint now) const {
@@ -70,67 +74,91 @@ std::vector<SenderId> FrameExpiry::list_returned_senders(const FrameTracker::Fra
   return senders;
 }
 
+// A report that is as late as most others is no evidence against its sender: this leader, or the
+// replica in between, may have read them all late.
+std::vector<SenderId> FrameExpiry::list_late_senders(const FrameTracker::Frame& frame,
+                                                     Duration min_wait, TimePoint now) const {
+  const TimePoint start_time = std::max(frame.first_piece_time, context_.term_start_time);
+  const TimePoint expected_time =
+      attribution_.find_sender_cause(frame.last_sender, start_time, frame.last_piece_time, now)
+          ? start_time
+          : std::max(start_time, std::min(frame.majority_time, frame.last_piece_time));
+  if (frame.last_piece_time > expected_time + min_wait) return {frame.last_sender};
+  // The ages of the pieces show a late readout to a new leader too.
+  if (frame.last_publish_time > frame.first_piece_time + min_wait) return {frame.last_publisher};
+  const FrameKey key = context_.state.get_frame_key(context_.partition, frame.frame_id);
+  if (frame.first_piece_time >= context_.term_start_time ||
+      context_.state.find_frame(key) != nullptr) {
+    return {};
+  }
+  // The reports to a new leader do not show when the previous one had the last piece. It would
+  // have dropped the frame if it had known of it at the drop age.
+  std::vector<SenderId> senders = list_returned_senders(frame);
+  if (senders.empty() && context_.get_drop_time(key) < context_.outage_start_time)
+    return {frame.last_sender};
+  return senders;
+}
+
 DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
   const FrameTracker::Frame& frame = context_.tracker.get_frame(frame_id);
   const RunInfo& run = context_.state.get_run(context_.partition, frame_id);
-  const FrameRecord* record = context_.state.find_frame({run.run_id, frame_id});
+  const FrameKey key{run.run_id, frame_id};
   const Duration half_age =
       std::min(now - frame.first_piece_time, context_.timing.get_drop_age()) / 2;
   DropFrames drop{run.run_id, {frame_id, frame_id}, Outcome::kMissingPiece};
-  const bool was_overloaded = attempts_.get_overload_time() > frame.first_piece_time;
-  const std::vector<SenderId> awaited_senders =
-      record == nullptr ? std::vector<SenderId>() : attempts_.list_missing_senders(record->attempt);
-  // A late piece is not the cause if its attempt then waited for other senders.
-  const bool has_other_cause =
-      now - frame.last_piece_time >= context_.timing.stall_timeout &&
-      (was_overloaded ||
-       (!awaited_senders.empty() && std::ranges::count(awaited_senders, frame.last_sender) == 0));
+  const bool is_incomplete = frame.piece_count < run.get_senders(frame_id).size();
   const bool is_report_overdue =
-      frame.piece_count < run.get_senders(frame_id).size() &&
-      now - context_.timing.drop_margin > context_.tracker.get_run_start_time();
+      is_incomplete && now - context_.timing.drop_margin > context_.tracker.get_run_start_time();
   // Short stalls do not hide a sender that is down. A long one can close healthy connections.
   const auto is_silent = [&](SenderId id) {
     return context_.farm.is_sender_silent_between_stalls(id, frame.first_piece_time, half_age, now);
   };
   const auto lacks_silent_sender = [&] {
-    return frame.piece_count < run.get_senders(frame_id).size() &&
-           get_election_time(frame) <= half_age &&
+    return is_incomplete && get_election_time(frame) <= half_age &&
            std::ranges::any_of(context_.tracker.list_responsible_senders(frame), is_silent);
-  };
-  // An overload would have delayed the later attempts too, or be stated by a node.
-  const auto has_own_fault = [&] {
-    return attempts_.is_overtaken(record->attempt, now) &&
-           attribution_.get_bottleneck().attribution == Attribution::kUndetermined;
   };
   if (is_before_run(frame.first_piece_time, now) && !is_report_overdue) {
     drop.reason = Outcome::kOutsideRun;
-  } else if (get_outage_time(frame) > half_age && !lacks_silent_sender()) {
+    return drop;
+  }
+  if (get_outage_time(frame, now) > half_age && !lacks_silent_sender()) {
     drop.reason = Outcome::kSchedulerUnavailable;
-  } else if (frame.piece_count < run.get_senders(frame_id).size()) {
+    return drop;
+  }
+  if (is_incomplete) {
     drop.senders = context_.tracker.list_responsible_senders(frame);
     const auto is_excused = [&](SenderId id) { return is_unreported(id, now); };
     if (!std::ranges::all_of(drop.senders, is_excused)) std::erase_if(drop.senders, is_excused);
-  } else if (!has_other_cause &&
-             frame.last_piece_time - std::max(frame.first_piece_time, context_.term_start_time) >
-                 half_age) {
-    drop.senders = {frame.last_sender};
-  } else if (!has_other_cause && frame.last_publish_time > frame.first_piece_time + half_age) {
-    // The ages of the pieces show a late readout to a new leader too.
-    drop.senders = {frame.last_publisher};
-  } else if (record == nullptr && !has_other_cause &&
-             frame.first_piece_time < context_.term_start_time &&
-             (!list_returned_senders(frame).empty() ||
-              context_.get_drop_time({run.run_id, frame_id}) < context_.outage_start_time)) {
-    // The reports to a new leader do not show when the previous one had the last piece. It would
-    // have dropped the frame if it had known of it at the drop age.
-    drop.senders = list_returned_senders(frame);
-    if (drop.senders.empty()) drop.senders = {frame.last_sender};
-  } else if (record == nullptr || (was_overloaded && !has_own_fault()) ||
-             !list_cut_excluded_senders(frame_id).empty()) {
-    drop = create_bandwidth_drop({run.run_id, frame_id}, now);
   } else {
-    drop = attribution_.create_drop({run.run_id, frame_id}, Outcome::kTransferTimeout, now);
+    const bool was_overloaded = attempts_.get_overload_time() > frame.first_piece_time;
+    drop.senders = list_late_senders(frame, half_age, now);
+    // A late piece is not the cause if it left enough time, which something else then took.
+    const auto has_other_cause = [&] {
+      if (now - frame.last_piece_time < context_.timing.stall_timeout) return false;
+      if (was_overloaded) return true;
+      const auto wait =
+          attribution_.find_longest_wait(key, frame.last_piece_time, /*is_overload=*/false, now);
+      return wait.attribution != Attribution::kUndetermined &&
+             std::ranges::count(wait.senders, drop.senders.front()) == 0;
+    };
+    if (drop.senders.empty() || has_other_cause()) {
+      const FrameRecord* record = context_.state.find_frame(key);
+      // An overload would have delayed the later attempts too, or be stated by a node.
+      const auto has_own_fault = [&] {
+        return attempts_.is_overtaken(record->attempt, now) &&
+               attribution_.get_bottleneck().attribution == Attribution::kUndetermined;
+      };
+      return create_transfer_drop(key, record == nullptr || (was_overloaded && !has_own_fault()),
+                                  now);
+    }
   }
+  const TimePoint end_time = is_incomplete ? now : frame.last_piece_time;
+  const auto has_lacked_cpu = [&](SenderId id) {
+    return attribution_.find_sender_cause(id, frame.first_piece_time, end_time, now) ==
+           Attribution::kCpu;
+  };
+  if (!drop.senders.empty() && std::ranges::all_of(drop.senders, has_lacked_cpu))
+    drop.attribution = Attribution::kCpu;
   return drop;
 }
 
@@ -155,7 +183,7 @@ DropFrames FrameExpiry::create_reported_drop(SenderId sender_id, RunFrames frame
   DropFrames drop{frames.run_id, frames.range, reason, {sender_id}};
   if (reason == Outcome::kSchedulerUnavailable && is_run_sender(frames.range.first) &&
       is_run_sender(frames.range.last) &&
-      get_outage_time(oldest) > context_.timing.get_drop_age() / 2) {
+      get_outage_time(oldest, now) > context_.timing.get_drop_age() / 2) {
     drop.senders.clear();
   }
   return drop;
@@ -182,19 +210,40 @@ std::vector<SenderId> FrameExpiry::list_cut_excluded_senders(FrameId frame_id) c
   return senders;
 }
 
-// A bottleneck that passes no frame at all is a broken path.
 DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key, TimePoint now) const {
-  if (auto senders = list_cut_excluded_senders(key.frame_id); !senders.empty()) {
-    return {
-        key.run_id,   {key.frame_id, key.frame_id}, Outcome::kTransferTimeout, std::move(senders),
-        std::nullopt, Attribution::kUnreachable};
+  return create_transfer_drop(key, /*is_overload=*/true, now);
+}
+
+DropFrames FrameExpiry::create_transfer_drop(FrameKey key, bool is_overload, TimePoint now) const {
+  DropFrames drop{key.run_id, {key.frame_id, key.frame_id}, Outcome::kTransferTimeout};
+  drop.senders = list_cut_excluded_senders(key.frame_id);
+  if (!drop.senders.empty()) {
+    drop.attribution = Attribution::kUnreachable;
+    return drop;
   }
   // A saturated leader reads the reports late, so healthy nodes seem to be slow or silent.
   const bool is_stalled = attempts_.is_stalled(now);
   if (limiter_.is_overloaded(now) || (limiter_.is_saturated() && !is_stalled))
     return create_overload_drop(key);
-  return attribution_.create_drop(
-      key, is_stalled ? Outcome::kTransferTimeout : Outcome::kNoBandwidth, now);
+  // No piece could be sent before all were published. A frame that is shed early would have waited
+  // for the same as its backlog.
+  const FrameTracker::Frame& frame = context_.tracker.get_frame(key.frame_id);
+  const TimePoint start_time = is_overload && now < context_.get_drop_time(key)
+                                   ? now - context_.timing.get_drop_age()
+                                   : std::max(frame.first_piece_time, frame.last_publish_time);
+  // A bottleneck that passes no frame at all is a broken path.
+  if (is_overload && !is_stalled) drop.reason = Outcome::kNoBandwidth;
+  auto wait =
+      attribution_.find_longest_wait(key, start_time, drop.reason == Outcome::kNoBandwidth, now);
+  const Duration min_wait = scale_duration(now - frame.first_piece_time, kSlackShare);
+  if (!is_overload && get_outage_time(frame, now) > std::max(wait.duration, min_wait)) {
+    drop.reason = Outcome::kSchedulerUnavailable;
+    return drop;
+  }
+  drop.senders = std::move(wait.senders);
+  drop.receiver_id = wait.receiver_id;
+  drop.attribution = wait.attribution;
+  return drop;
 }
 
 DropFrames FrameExpiry::create_overload_drop(FrameKey key) {

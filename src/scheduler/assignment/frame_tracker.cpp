@@ -187,7 +187,7 @@ void FrameTracker::add_pieces(SenderId sender_id, std::span<SlicePiece> pieces, 
     frame->last_publish_time = std::max(frame->last_publish_time, publish_time);
     ++frame->piece_count;
     if (frame->piece_count == sender_count / 2 + 1) {
-      activity_time_ = now;
+      activity_time_ = frame->majority_time = now;
       position_.record_frame(frame_id, frame->first_piece_time, now);
     }
     if (frame->piece_count == sender_count) complete_frames.push_back(frame_id);

@@ -38,6 +38,7 @@ class FrameTracker {
     bool was_expired = false;  // When it was first reported.
     PieceBits piece_bits;
     AgeOrder::const_iterator age_entry;
+    TimePoint majority_time = kNever;  // When most of the pieces had been reported.
   };
 
   struct Readout {

@@ -147,6 +147,7 @@ void FarmMonitor::record_probe(ReceiverId receiver_id, TimePoint now) {
 }
 
 void FarmMonitor::restart_timers(TimePoint stall_start_time, TimePoint now) {
+  record_own_stall(stall_start_time, now);
   // The outage before an election can include earlier stalls.
   TimePoint start_time = stall_start_time;
   std::erase_if(stall_start_times_, [&](const auto& stall) {

@@ -85,6 +85,11 @@ class FarmMonitor {
   void record_probe(ReceiverId receiver_id, TimePoint now);
   // After an election or a stall of this replica, silence since stall_start_time proves nothing.
   void restart_timers(TimePoint stall_start_time, TimePoint now);
+  // Call it for every stall of this replica, also for those that restart no timer.
+  void record_own_stall(TimePoint start_time, TimePoint now) {
+    own_stalls_.add_interval(start_time, {timing_, now});
+  }
+  const SampleHistory& get_own_stalls() const { return own_stalls_; }
   // The nodes may have to find this leader first, so it cannot yet prove any of them to be down.
   void begin_term(TimePoint now) { delay_evidence(kMaxSilence, now); }
   // `has_served` is true if this replica has had a working leader since the previous call.
@@ -183,7 +188,8 @@ class FarmMonitor {
   Timing timing_;
   std::array<LeaderEstimates, kMaxPartitionCount> estimates_;
   PositionClock position_clock_;
-  QueueMonitor queues_;
+  QueueMonitor queues_{timing_};
+  SampleHistory own_stalls_;
   SaveHistory save_history_;
   std::vector<ReceiverHealth> receivers_;
   std::vector<SenderHealth> senders_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <deque>
 
 #include "base/sliding_windows.h"
@@ -8,35 +7,23 @@
 
 namespace tfb {
 
-// The times in the last 1.6 s, about the life of a dropped frame, at which a node had a queue.
-class QueueHistory {
- public:
-  static constexpr Duration kResolution = 50ms;
-
-  // A statement covers the kQueueWindow before it.
-  void record_statement(TimePoint now);
-  Duration get_duration(TimePoint now) const;
-
- private:
-  std::bitset<32> get_intervals(TimePoint now) const;
-
-  std::bitset<32> intervals_;  // Bit 0 is the interval of statement_time_.
-  TimePoint statement_time_ = kLongAgo;
-};
-
+// When a node had each queue, by its statements. One covers the kQueueWindow before it.
 struct StatedQueues {
-  QueueHistory link;
-  QueueHistory cpu;
+  SampleHistory link;
+  SampleHistory cpu;
   // Of a receiver: its declared link is busy, and pacing keeps the queue at the senders.
   // Of a sender: packets wait in its host, below the declared rate. That may be a queue per
   // receiver.
-  QueueHistory busy_link;
+  SampleHistory busy_link;
+  SampleHistory stalls;  // Its process did not run.
 };
 
 // Collects the queues that the nodes state, and times their control connections to this replica.
 // It compares no durations of transfers. See journal/drop-attribution.md.
 class QueueMonitor {
  public:
+  explicit QueueMonitor(const Timing& timing) : timing_(timing) {}
+
   // Call it once in each iteration of the replica's loop, after its input.
   void advance_time(TimePoint now);
 
@@ -57,6 +44,13 @@ class QueueMonitor {
     return to_integer(sender_id) < sender_paths_.size() &&
            sender_paths_[to_integer(sender_id)].has_data_contact;
   }
+  std::uint64_t get_published_bytes_per_s(SenderId sender_id) const {
+    return to_integer(sender_id) < sender_paths_.size()
+               ? sender_paths_[to_integer(sender_id)].published_bytes_per_s
+               : 0;
+  }
+  // True if the senders' latest echoes have shown no queue at the receivers or in the core.
+  bool are_shared_paths_clear(TimePoint now) const { return now - clear_data_time_ < kQueueWindow; }
 
  private:
   struct ControlPath {
@@ -64,6 +58,10 @@ class QueueMonitor {
     Duration min_round_trip = Duration::max();
     DelayWindow delays{kQueueWindow, kMinDelaySampleCount};
     bool has_data_contact = false;
+    std::uint64_t published_bytes_per_s = 0;
+    // The most that a receiver has recently declared, and when.
+    Duration stall_duration{};
+    TimePoint stall_time = kLongAgo;
   };
 
   struct Echo {
@@ -74,8 +72,12 @@ class QueueMonitor {
 
   // Returns true if this echo and the given quantile of the recent ones have met a queue.
   bool time_echo(ControlPath& path, const Echo& echo, double quantile, TimePoint now);
+  void record_statement(SampleHistory& history, TimePoint now) const {
+    history.add_interval(now - kQueueWindow, {timing_, now});
+  }
   void check_data_paths(TimePoint now);
 
+  Timing timing_;
   std::map<SenderId, StatedQueues> senders_;
   std::map<ReceiverId, StatedQueues> receivers_;
   std::vector<ControlPath> sender_paths_;               // Indexed by SenderId.
@@ -83,6 +85,7 @@ class QueueMonitor {
   std::map<SenderId, DataPathDelay> data_path_delays_;  // Reported since check_time_.
   std::deque<TimePoint> iteration_times_;               // Of this replica's loop; ascending.
   TimePoint clear_path_time_ = kLongAgo;  // When a control connection last showed no queue.
+  TimePoint clear_data_time_ = kLongAgo;
   TimePoint check_time_ = kLongAgo;
 };
 

@@ -27,6 +27,17 @@ TEST_F(QueueMeterTest, OnlyLastingLatenessIsACpuQueue) {
   EXPECT_EQ(meter_.create_report().timer_lateness, 30ms);
 }
 
+TEST_F(QueueMeterTest, AStallIsDeclaredForOneFrameDeadline) {
+  wake_after(55ms);
+  EXPECT_EQ(meter_.create_report().stall_samples, 0);
+  wake_after(550ms);
+  EXPECT_EQ(meter_.create_report().stall_samples, 0xffff);
+  for (int count = 0; count < 20; ++count) wake_after(50ms);
+  EXPECT_EQ(meter_.create_report().stall_samples, 0xffff'0000'0000);
+  for (int count = 0; count < 20; ++count) wake_after(50ms);
+  EXPECT_EQ(meter_.create_report().stall_samples, 0);
+}
+
 TEST_F(QueueMeterTest, OnlyConsecutiveFramesMakeTheLinkBusy) {
   meter_.record_frame(1000, 1000);
   wake_after(1s);

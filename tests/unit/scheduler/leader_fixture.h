@@ -43,7 +43,7 @@ class LeaderTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (std::size_t index = 0; index < up_sender_count_; ++index) send_status(index, {});
       proposer_->advance_time(now_);
-      proposer_->record_commit(proposer_->get_state().position, now_);
+      if (!blocked_position_) proposer_->record_commit(proposer_->get_state().position, now_);
       for (const Command& command : proposer_->take_commands(SIZE_MAX)) {
         commands_.push_back(command);
         if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
@@ -91,6 +91,7 @@ class LeaderTest : public testing::Test {
   std::function<void(ReceiverReport&)> edit_report_;  // If set, it changes each report.
   std::function<void(SenderStatus&)> edit_status_;
   bool is_reconstruction_stalled_ = false;
+  std::optional<LogPosition> blocked_position_;  // If set, nothing commits beyond it.
   FrameId next_frame_id_ = 0;
   std::size_t up_sender_count_ = kSenderCount;
 
@@ -110,6 +111,8 @@ class LeaderTest : public testing::Test {
                           receiver.assignment_count + kSlotCount - receiver.frames.size()};
     for (const FrameKey key : receiver.frames) {
       const FrameRecord& frame = state.frames.at(key);
+      if (blocked_position_ && !frame.is_saved && to_integer(frame.attempt) > blocked_position_)
+        continue;
       if (frame.is_saved) {
         if (!is_reconstruction_stalled_) report.slots.push_back({key, {}, SlotStatus::kReleased});
       } else if (receivers_missing_a_piece_.contains(receiver_id)) {

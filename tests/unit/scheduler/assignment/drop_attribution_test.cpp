@@ -1,10 +1,13 @@
 // A drop has the reason that took the frame's time, and names a node only on evidence against it.
 #include "leader_fixture.h"
+#include "protocol/stall_meter.h"
 
 namespace tfb {
 namespace {
 
+using testing::Each;
 using testing::ElementsAre;
+using testing::Field;
 using testing::IsEmpty;
 
 class DropAttributionTest : public LeaderTest {
@@ -27,6 +30,7 @@ class DropAttributionTest : public LeaderTest {
   // the others in four of five.
   void run_with_shared_bottleneck(Duration duration) {
     edit_report_ = [this](ReceiverReport& report) {
+      if (add_to_report_) add_to_report_(report);
       for (SlotReport& slot : report.slots) {
         if (slot.status != SlotStatus::kBuilding) continue;
         slot.missing_senders = {SenderId{0}, SenderId{1}, SenderId{2}};
@@ -56,6 +60,8 @@ class DropAttributionTest : public LeaderTest {
       ASSERT_FALSE(drop.receiver_id);
     }
   }
+
+  std::function<void(ReceiverReport&)> add_to_report_;  // In run_with_shared_bottleneck.
 };
 
 TEST_F(DropAttributionTest, SilentReceiversAreNamedInsteadOfSenders) {
@@ -147,6 +153,90 @@ TEST_F(DropAttributionTest, AShortQueueIsNotNamedBesideALastingOne) {
       status.queues = kOverloadedLink;
   };
   expect_overload_attribution(Attribution::kLink, {SenderId{1}});
+}
+
+TEST_F(DropAttributionTest, AQueueOfAReceiverWithoutAnAttemptIsNoWait) {
+  start_leader(std::vector<double>(200, 1));
+  add_to_report_ = [](ReceiverReport& report) {
+    if (report.receiver_id != ReceiverId{199}) return;
+    report.queues.timer_lateness = 30ms;
+    report.credit_limit = 0;
+  };
+  run_with_shared_bottleneck(5s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  EXPECT_THAT(list_commands<DropFrames>(), Each(Field(&DropFrames::receiver_id, std::nullopt)));
+}
+
+TEST_F(DropAttributionTest, AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable) {
+  start_leader(std::vector<double>(200, 1));
+  StallMeter meter(timing_);
+  edit_status_ = [&](SenderStatus& status) {
+    if (status.sender_id == SenderId{2}) status.queues.stall_samples = meter.get_samples(now_);
+  };
+  for (const auto& entry : proposer_->get_state().receiver_ids)
+    receivers_missing_a_piece_.insert(entry.second);
+  edit_report_ = [](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) slot.missing_senders = {SenderId{2}};
+  };
+  for (int count = 0; count < 10; ++count) {
+    publish_frame(next_frame_id_++);
+    meter.end_step(now_, now_);
+    up_sender_count_ = 2;
+    advance_by(400ms);
+    meter.begin_step(now_);
+    up_sender_count_ = kSenderCount;
+    advance_by(10ms);
+  }
+  ASSERT_GE(list_commands<DropFrames>().size(), 5);
+  for (const DropFrames& drop : list_commands<DropFrames>()) {
+    EXPECT_EQ(drop.attribution, Attribution::kCpu);
+    EXPECT_THAT(drop.senders, ElementsAre(SenderId{2}));
+  }
+}
+
+TEST_F(DropAttributionTest, AMissingPieceHasTheCauseThatItsSenderDeclares) {
+  start_leader({1});
+  publish_frame(0, 2);
+  advance_by(2s);
+  state_sender_queues({{SenderId{2}, {.stall_samples = 0xff00ff00ff00ff00}}});
+  publish_frame(1, 2);
+  advance_by(2s);
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 2);
+  EXPECT_THAT(list_commands<DropFrames>(),
+              ElementsAre(Field(&DropFrames::attribution, Attribution::kNone),
+                          Field(&DropFrames::attribution, Attribution::kCpu)));
+}
+
+TEST_F(DropAttributionTest, ReportsThatAreAllLateNameNoSender) {
+  start_leader({1});
+  advance_by(2s);
+  publish_backlog(1, 1750ms);
+  advance_by(10ms);
+  ASSERT_EQ(list_commands<DropFrames>().size(), 1);
+  EXPECT_THAT(list_commands<DropFrames>().front().senders, IsEmpty());
+}
+
+TEST_F(DropAttributionTest, FramesAreNotRefusedWhileABlockedLogHoldsTheCredit) {
+  start_leader(std::vector<double>(10, 100));
+  publish_frames(50, 10ms);
+  blocked_position_ = proposer_->get_state().position;
+  publish_frames(100, 10ms);
+  blocked_position_.reset();
+  publish_frames(100, 10ms);
+  EXPECT_THAT(list_commands<DropFrames>(), IsEmpty());
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 250);
+}
+
+TEST_F(DropAttributionTest, FramesThatExpireBecauseOfABlockedLogNameNoNode) {
+  start_leader(std::vector<double>(200, 1));
+  publish_frames(50, 10ms);
+  blocked_position_ = proposer_->get_state().position;
+  publish_frames(100, 10ms);
+  proposer_->record_commit(*blocked_position_, now_);
+  publish_frames(100, 10ms);
+  EXPECT_GT(count_outcomes(Outcome::kSchedulerUnavailable), 20);
+  EXPECT_THAT(list_commands<DropFrames>(),
+              Each(Field(&DropFrames::reason, Outcome::kSchedulerUnavailable)));
 }
 
 TEST_F(DropAttributionTest, ACutSenderIsNamedUntilItsBacklogHasGone) {

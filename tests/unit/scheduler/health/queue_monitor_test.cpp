@@ -19,26 +19,28 @@ class QueueMonitorTest : public testing::Test {
     }
   }
 
-  QueueMonitor monitor_;
+  QueueMonitor monitor_{Timing{}};
+  TimePoint now_{1h};
   Duration iteration_period_ = 1ms;
   std::array<Duration, 4> sender_round_trips_{1ms, 1ms, 1ms, 1ms};
   std::array<std::optional<DataPathDelay>, 4> data_path_delays_;
   Duration receiver_round_trip_ = 1ms;
-  Duration answer_delay_{};  // Of the receiver.
+  Duration answer_delay_{};       // Of the receiver.
+  SampleMask stall_samples_ = 0;  // Of sender 2 and the receiver.
 
  private:
   void receive_echoes() {
     for (std::size_t index = 0; index < sender_round_trips_.size(); ++index) {
       SenderStatus status{static_cast<SenderId>(index)};
       status.queues.data_path_delay = data_path_delays_.at(index);
+      if (index == 2) status.queues.stall_samples = stall_samples_;
       status.has_control_delay =
           monitor_.time_batch_echo(status, now_ - sender_round_trips_.at(index), now_);
       monitor_.record_status(status, now_);
     }
-    monitor_.time_view_echo({}, now_ - receiver_round_trip_ - answer_delay_, answer_delay_, now_);
+    monitor_.time_view_echo({.queues = {.stall_samples = stall_samples_}},
+                            now_ - receiver_round_trip_ - answer_delay_, answer_delay_, now_);
   }
-
-  TimePoint now_{1h};
 };
 
 TEST_F(QueueMonitorTest, AStandingControlDelayIsAQueueUntilItsFramesHaveGone) {
@@ -48,7 +50,7 @@ TEST_F(QueueMonitorTest, AStandingControlDelayIsAQueueUntilItsFramesHaveGone) {
   EXPECT_THAT(monitor_.get_senders(), ElementsAre(Key(SenderId{2})));
   EXPECT_THAT(monitor_.get_receivers(), ElementsAre(Key(ReceiverId{0})));
   sender_round_trips_[2] = receiver_round_trip_ = 1ms;
-  run_for(1700ms);
+  run_for(2100ms);
   EXPECT_THAT(monitor_.get_senders(), IsEmpty());
   EXPECT_THAT(monitor_.get_receivers(), IsEmpty());
 }
@@ -59,6 +61,15 @@ TEST_F(QueueMonitorTest, ADistanceOrABurstIsNoQueue) {
   sender_round_trips_[1] = 100ms;
   run_for(200ms);
   EXPECT_THAT(monitor_.get_senders(), IsEmpty());
+  EXPECT_THAT(monitor_.get_receivers(), IsEmpty());
+}
+
+TEST_F(QueueMonitorTest, EchoesThatWaitForAStalledProcessAreNoQueueOnItsLink) {
+  run_for(1s);
+  stall_samples_ = 0x0f0f0f0f0f0f0f0f;
+  sender_round_trips_[2] = receiver_round_trip_ = 100ms;
+  run_for(1s);
+  EXPECT_EQ(monitor_.get_senders().at(SenderId{2}).link.get_samples({Timing{}, now_}), 0);
   EXPECT_THAT(monitor_.get_receivers(), IsEmpty());
 }
 

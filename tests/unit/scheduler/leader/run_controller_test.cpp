@@ -49,6 +49,7 @@ class RunControllerTest : public testing::Test {
         proposer_->propose_command(
             ReleaseFrame{key, state.get_receiver(*frame.receiver_id).incarnation}, now_);
       }
+      proposer_->record_commit(state.position, now_);
       for (const Command& command : proposer_->take_commands(SIZE_MAX)) {
         if (const auto* drop = std::get_if<DropFrames>(&command)) {
           drop_count_ += drop->range.last - drop->range.first + 1;
