@@ -1,6 +1,6 @@
 # Dead connections to a live sender are found one attempt at a time
 
-**Fixed**: see [path round trips](../path-round-trips.md). What follows is the state before that.
+**Fixed** in two steps: see [path round trips](../path-round-trips.md) and [path-isolation.md](../path-isolation.md). What follows is the state before both.
 
 **Found by:** an independent tester, a model.
 
@@ -12,6 +12,6 @@ and 81 with 600 receivers. Release 0.2.0 dropped 25 and 113 with 200 receivers. 
 receiver then has a working connection, but is in its backoff and gets no retries. The retry goes to a receiver whose connection is
 still dead, and uses up the retry budget.
 
-**Fix:** Not attempted.
+**Fix:** The first step dialed a replacement after 320 ms, when the leader had often revoked the attempt. That dial now begins 20 ms after the probe.
 
-**Test:** `test_frames_are_saved_if_only_the_established_connections_fail` is a strict expected failure. It passes without the firewall rule.
+**Tests:** `test_frames_are_saved_if_only_the_established_connections_fail`, `ReplacesABrokenConnectionWithinTheAttempt`.

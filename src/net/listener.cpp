@@ -100,9 +100,14 @@ class Listener::Implementation {
     handshakes_.erase(handshake);
   }
 
+  // This process may be the slow end. A dialer that has sent its proof is already connected, and
+  // would have to begin again.
   void expire_handshakes() {
     while (!handshakes_.empty() && handshakes_.front().deadline <= loop_.get_time()) {
-      reject_handshake(handshakes_.begin(), "the handshake timed out");
+      const std::size_t count = handshakes_.size();
+      if (handshakes_.front().hello.is_complete()) read_proof(handshakes_.begin());
+      if (handshakes_.size() == count)
+        reject_handshake(handshakes_.begin(), "the handshake timed out");
     }
     if (!handshakes_.empty()) expiry_timer_.set_deadline(handshakes_.front().deadline);
   }

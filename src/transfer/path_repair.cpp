@@ -18,9 +18,7 @@ void PathRepair::probe_overdue_senders(SlotAssembly& assembly) {
       // may pass only new connections.
       if (has_unacknowledged_probe(sender_id)) {
         connections_.check_address(sender_id);
-        if (is_probe_expired(sender_id,
-                             std::max(get_probe_timeout(assembly.frame), kMaxBackoff / 2)))
-          connections_.dial_replacement(sender_id);
+        race_connection(assembly.frame, sender_id);
         continue;
       }
       if (now - std::max(suspect.overdue_time, suspect.probe_time) < kMaxBackoff) continue;
@@ -69,6 +67,18 @@ void PathRepair::record_cancellation(SlotAssembly& assembly) {
       send_probe(assembly, sender_id);
     }
   }
+}
+
+// A new connection wins only if the old one is broken, so it may be dialed before the leader
+// revokes the attempt. Behind a queue, each dial is in vain and adds to it, so only one is that
+// early.
+void PathRepair::race_connection(const FrameAssembly& frame, SenderId sender_id) {
+  const bool is_early = raced_sender_id_.value_or(sender_id) == sender_id ||
+                        !has_unacknowledged_probe(*raced_sender_id_);
+  const Duration timeout = std::max(get_probe_timeout(frame), is_early ? 0ns : kMaxBackoff / 2);
+  if (!is_probe_expired(sender_id, timeout)) return;
+  if (is_early) raced_sender_id_ = sender_id;
+  connections_.dial_replacement(sender_id);
 }
 
 // If most senders are silent, a shared queue is the likely cause, and handshakes would add to it.

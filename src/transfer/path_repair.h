@@ -22,6 +22,7 @@ class PathRepair {
 
  private:
   std::vector<SenderId> list_overdue_senders(const SlotAssembly& assembly) const;
+  void race_connection(const FrameAssembly& frame, SenderId sender_id);
   Duration get_probe_timeout(const FrameAssembly& frame) const;
   bool is_probe_expired(SenderId sender_id, Duration timeout) const;
   bool is_piece_missing(AttemptId attempt, SenderId sender_id) const;
@@ -38,6 +39,7 @@ class PathRepair {
   SenderConnections& connections_;
   // The senders that were probed, and have been overdue in every attempt since.
   std::map<SenderId, Suspect> suspects_;
+  std::optional<SenderId> raced_sender_id_;  // Of the latest early replacement dial.
 };
 
 }  // namespace tfb

@@ -1,11 +1,23 @@
 #include "transfer/sender_connections.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/codec.h"
 #include "transfer/data_socket.h"
 
 namespace tfb {
+
+namespace {
+
+// Every receiver dials a host at the same time, and a slow host completes no handshake if they all
+// time out in its queue. So a receiver begins with this many dials per host, and each answer starts
+// the next. See journal/dial-window.md.
+constexpr std::size_t kInitialDialCount = 2;
+// A quicker answer starts two dials. That doubles the host's queue, which then times none out.
+constexpr Duration kMaxPromptDialTime = kSynTimeout / kBackoffDivisor;
+
+}  // namespace
 
 void SenderConnections::connect_to_senders(const Credentials& credentials,
                                            const PieceReceiverOptions& options,
@@ -14,6 +26,7 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
   entries_.resize(options.senders.size());
   const auto lookup_budget =
       std::make_shared<LookupBudget>(options.idle_redial_delay / kIdleDialGap);
+  std::map<std::string_view, std::size_t> host_sender_counts;
   for (std::size_t count = 0; count < entries_.size(); ++count) {
     // Each receiver begins with another sender.
     const std::size_t index = (count + to_integer(greeting.receiver_id)) % entries_.size();
@@ -21,9 +34,10 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     const auto sender_id = static_cast<SenderId>(index);
     if (entries_[index].connection) close_connection(sender_id);
     mark_unreachable(sender_id);
-    entries_[index].is_suspended = false;
+    entries_[index].is_suspended = ++host_sender_counts[entries_[index].host] > kInitialDialCount;
     greeting.sender_id = sender_id;
     const auto create_greeting = [this, greeting]() mutable {
+      entries_[to_integer(greeting.sender_id)].dial_time = context_.loop.get_time();
       greeting.partial_piece = context_.grants.find_partial_piece(greeting.sender_id);
       return encode(greeting);
     };
@@ -51,7 +65,7 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
                     .on_failure = handle_failure,
                     .lookup_budget = lookup_budget},
         std::bind_front(&SenderConnections::add_connection, this, sender_id));
-    entries_[index].dialer->start_dialing();
+    if (!entries_[index].is_suspended) entries_[index].dialer->start_dialing();
   }
 }
 
@@ -161,8 +175,12 @@ void SenderConnections::suspend_dialer(std::size_t index) {
 
 // The host of the sender at `index` has answered.
 void SenderConnections::resume_dialers(std::size_t index) {
-  for (Entry& entry : entries_) {
+  const bool is_prompt = context_.loop.get_time() - entries_[index].dial_time < kMaxPromptDialTime;
+  int dial_count = is_prompt ? 2 : 1;
+  for (std::size_t offset = 1; offset < entries_.size() && dial_count > 0; ++offset) {
+    Entry& entry = entries_[(index + offset) % entries_.size()];
     if (!entry.is_suspended || entry.host != entries_[index].host) continue;
+    --dial_count;
     entry.is_suspended = false;
     entry.dialer->restart_dialing();
   }
@@ -171,7 +189,10 @@ void SenderConnections::resume_dialers(std::size_t index) {
 void SenderConnections::add_connection(SenderId sender_id, FileDescriptor socket) {
   resume_dialers(to_integer(sender_id));
   auto& connection = entries_[to_integer(sender_id)].connection;
-  if (connection) close_connection(sender_id);
+  if (connection) {  // It has lost the race of dial_replacement, or its sender has moved.
+    close_connection(sender_id);
+    mark_unreachable(sender_id);
+  }
   context_.grants.record_round_trip(sender_id, get_min_round_trip(socket.get()));
   connection = std::make_unique<IncomingConnection>(context_, sender_id, std::move(socket));
   if (requires_grants_) connection->send_feedback({FeedbackKind::kGrantMode, {}, 1});

@@ -48,8 +48,9 @@ class SenderConnections {
     std::unique_ptr<Dialer> dialer;
     std::unique_ptr<IncomingConnection> connection;
     std::string host;
+    TimePoint dial_time;  // When its latest dial began.
     bool is_unreachable = true;
-    bool is_suspended = false;  // Another dialer tests whether its host answers.
+    bool is_suspended = false;  // It waits until another dialer has an answer from its host.
     bool is_scheduled = false;
     bool has_early_piece = false;
   };

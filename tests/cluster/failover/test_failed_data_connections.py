@@ -4,11 +4,9 @@ import subprocess
 import time
 from collections import Counter
 
-import pytest
 from cluster_harness import get_loopback_prefix, make_event, run_to_completion
 from frame_clients import publish_frames, publish_pieces, wait_for_outcomes
 from isolated_host import run_on_isolated_host
-from known_issues import KnownIssueError
 from local_cluster import LocalCluster
 
 import tfb
@@ -80,19 +78,15 @@ def record_outcomes(directory):
     frame_ids = range(10, 210)
     for frame_id in frame_ids:
         publish_pieces(producers, [frame_id])
-        time.sleep(0.025)
+        time.sleep(0.005)
     outcomes = wait_for_outcomes(producers[0], len(frame_ids))
     (directory / "outcomes").write_text("\n".join(outcomes.values()))
 
 
-@pytest.mark.xfail(raises=KnownIssueError, reason="a race: retries end before the replacement dial")
 def test_frames_are_saved_if_only_the_established_connections_fail(tmp_path):
     record_outcomes(directory=tmp_path)
     counts = Counter((tmp_path / "outcomes").read_text().split())
-    assert counts["saved"] + counts["transfer_timeout"] == counts.total() == 200
-    assert counts["saved"] >= 170
-    if counts["transfer_timeout"] > 0:
-        raise KnownIssueError(counts)
+    assert counts == {"saved": 200}
 
 
 # See journal/bugs/data-partition-unbalances-receivers.md.

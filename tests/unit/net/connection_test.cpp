@@ -1,5 +1,6 @@
 // A Listener and a Dialer on loopback.
 #include <deque>
+#include <thread>
 
 #include "net/counters.h"
 #include "net/dialer.h"
@@ -279,6 +280,28 @@ TEST_F(ConnectionTest, ClosesAStalledHandshake) {
   RawPeer peer(loop_, start_listener());
   peer.send_bytes(Bytes{'T'});
   EXPECT_EQ(peer.read_until_closed(), "");
+}
+
+// A listener that is short of CPU has more ready sockets than one round of its loop serves.
+TEST_F(ConnectionTest, AProofThatArrivedInTimeOutlastsTheHandshakeTimeout) {
+  listen_options_.handshake_timeout = 500ms;
+  start_listener();
+  EventLoop dialer_loop;
+  std::deque<Dialer> dialers;
+  std::vector<FileDescriptor> sockets;
+  for (int count = 0; count < 4; ++count) {
+    dialers
+        .emplace_back(dialer_loop, dialer_credentials_, dial_options_,
+                      [&](FileDescriptor socket) { sockets.push_back(std::move(socket)); })
+        .start_dialing();
+  }
+  while (sockets.size() < dialers.size()) {
+    loop_.run_once(loop_.get_time());
+    dialer_loop.run_once(dialer_loop.get_time());
+  }
+  std::this_thread::sleep_for(listen_options_.handshake_timeout);
+  loop_.run_once(kNever, /*max_event_count=*/1);
+  EXPECT_EQ(peers_.size(), dialers.size());
 }
 
 TEST_F(ConnectionTest, StalledHandshakesAreBoundedAndDoNotExcludeAPeer) {

@@ -77,6 +77,26 @@ TEST_F(RepairTest, PathTestReplacesOnlyTheConnectionsThatDoNotAnswer) {
   EXPECT_THAT(unreachable_senders_, ElementsAre(SenderId{33}));
 }
 
+// As behind a firewall that has lost its table. The leader revokes an attempt long before
+// kMaxBackoff / 2, and the next receiver's connection is broken too.
+TEST_F(RepairTest, ReplacesABrokenConnectionWithinTheAttempt) {
+  start_cluster(1);
+  Duration min_delay = Duration::max();
+  for (std::uint64_t count = 0; count < 5; ++count) {
+    for (const bool is_sending_end : {true, false}) block_input(find_socket(0, is_sending_end));
+    const TestFrame& frame = begin_small_frame();
+    const TimePoint start_time = loop_.get_time();
+    wait_until([&] { return receiver_->get_counters().closed_connection_count > count; });
+    min_delay = std::min(min_delay, loop_.get_time() - start_time);
+    send_frame(frame);
+    expect_frame_built(frame);
+    const TestFrame& timely_frame = begin_small_frame();
+    send_frame(timely_frame);
+    expect_frame_built(timely_frame);
+  }
+  EXPECT_LT(min_delay, kMaxBackoff / 2);
+}
+
 TEST_F(RepairTest, ProbesFewOfManyLateSendersHoweverLongTheyTake) {
   start_cluster(10);
   begin_small_frame();

@@ -49,6 +49,34 @@ TEST_F(TransferTest, DialsOneSenderOfASilentHostAtATimeAndAllOnceItAnswers) {
   expect_frame_built(frame);
 }
 
+// The senders' kernel accepts connections, but their processes get no CPU time for a handshake.
+TEST_F(TransferTest, DialsFewSendersOfASlowHostAtOnce) {
+  add_senders(kSenderCount);
+  std::vector<FileDescriptor> listeners;
+  for (const auto& sender : senders_) {
+    sender->transport.reset();
+    listeners.push_back(create_listening_socket(
+        parse_numeric_address({"127.0.0.1", sender->port}).value(), tune_control_socket));
+  }
+  create_receiver();
+  std::vector<FileDescriptor> connections;
+  const auto count_dials = [&] {
+    for (const FileDescriptor& listener : listeners) {
+      FileDescriptor connection(accept(listener.get(), nullptr, nullptr));
+      if (connection.is_open()) connections.push_back(std::move(connection));
+    }
+    return connections.size();
+  };
+  wait_until([&] { return count_dials() >= 2; });
+  run_loop_for(100ms);
+  EXPECT_EQ(count_dials(), 2);
+
+  listeners.clear();
+  connections.clear();
+  for (std::size_t index = 0; index < kSenderCount; ++index) start_sender(index);
+  wait_until([&] { return connected_senders_.size() == kSenderCount; });
+}
+
 class IdleSilentHostTest : public TransferTest, public testing::WithParamInterface<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(SenderCount, IdleSilentHostTest, testing::Values(1, 2));
 

@@ -51,11 +51,16 @@ void TransferTest::start_sender(std::size_t index) {
 }
 
 void TransferTest::start_receiver(PieceReceiverOptions options, Incarnation incarnation) {
+  const std::size_t sender_count = std::max(options.senders.size(), senders_.size());
+  create_receiver(std::move(options), incarnation);
+  wait_until([&] { return connected_senders_.size() == sender_count; });
+}
+
+void TransferTest::create_receiver(PieceReceiverOptions options, Incarnation incarnation) {
   for (std::size_t index = options.senders.size(); index < senders_.size(); ++index) {
     options.senders.push_back(
         {senders_[index]->credentials.name, {"127.0.0.1", senders_[index]->port}});
   }
-  const std::size_t sender_count = options.senders.size();
   PieceReceiverCallbacks callbacks;
   callbacks.on_connection_event = [this](SenderId sender_id, ConnectionEvent event) {
     if (event == ConnectionEvent::kUnreachable) {
@@ -74,7 +79,6 @@ void TransferTest::start_receiver(PieceReceiverOptions options, Incarnation inca
   connected_senders_.clear();
   receiver_ = std::make_unique<PieceReceiver>(loop_, receiver_credentials_, options, callbacks);
   receiver_->connect_to_senders(kReceiverId, incarnation);
-  wait_until([&] { return connected_senders_.size() == sender_count; });
 }
 
 void TransferTest::start_cluster(std::size_t sender_count, PieceReceiverOptions options) {

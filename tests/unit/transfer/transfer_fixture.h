@@ -42,6 +42,8 @@ class TransferTest : public testing::Test {
   void start_sender(std::size_t index);
   // Uses the senders of add_senders, unless options.senders is set.
   void start_receiver(PieceReceiverOptions options = {}, Incarnation incarnation = kIncarnation);
+  // The same, but it does not wait for the connections.
+  void create_receiver(PieceReceiverOptions options = {}, Incarnation incarnation = kIncarnation);
   void start_cluster(std::size_t sender_count, PieceReceiverOptions options = {});
 
   // Each piece is split into up to segment_count segments.
