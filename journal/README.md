@@ -30,6 +30,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 ## Flow control and drops
 
 - [admission](admission.md): One admission controller in place of three rules.
+- [path-isolation](path-isolation.md): Keeping one path's delay out of what all paths share.
 - [revocation](revocation.md): One rule for revoking an attempt.
 - [backlog](backlog.md): Why a backlog is not assigned at once.
 - [majority-recovery](majority-recovery.md): The backlog after the loss of a majority.
@@ -52,6 +53,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [data-connection-recovery](data-connection-recovery.md): Recovering a data connection within the stall timeout.
 - [connection-replacement](connection-replacement.md): Replacing connections behind a shared queue.
 - [recovery-traffic](recovery-traffic.md): Keeping recovery from overloading the host that it waits for.
+- [dial-window](dial-window.md): Connecting a farm to a sender host that is short of CPU.
 - [dial-backoff](dial-backoff.md): Why probes, not dials, saturated a sender's host.
 - [name-resolution](name-resolution.md): When host names are looked up and stored.
 - [view-parts](view-parts.md): Large views in parts.

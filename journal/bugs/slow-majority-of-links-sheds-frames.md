@@ -1,4 +1,4 @@
-# Open: slow links of most receivers drop frames that the others could take
+# Slow links of most receivers drop frames that the others could take
 
 **Found by.** An independent tester, a model.
 
@@ -6,8 +6,8 @@
 runs dropped 0.5 to 54% of the frames, typically 35% and mostly as `no_bandwidth`. `status` and `diagnose` named the 8 healthy receivers.
 Before the work on speed, 6 of 8 runs dropped 8 to 68%. The control run passes.
 
-**Cause.** Not confirmed. The admission controller probably takes the slow attempts for a limit of the whole farm, and sheds frames.
+**Cause.** The writes to the slow receivers filled the senders' windows, and each failed attempt gave its receiver its turn back, so they kept getting attempts.
 
-**Fix.** None yet.
+**Fix.** See [path-isolation.md](../path-isolation.md).
 
-**Tests.** None.
+**Tests.** `ASlowUplinkOfSomeReceiversDelaysNoOtherPiece`, `ReceiversThatKeepFailingGetFewAttempts`.

@@ -1,6 +1,6 @@
 # One slow uplink of receivers makes the whole farm drop frames
 
-**Open.** Release 0.2.0 has it too.
+**Fixed.** Release 0.2.0 has it too.
 
 **Found by:** an independent tester, a model.
 
@@ -22,7 +22,7 @@ that receivers share by IP address. Attempts behind the uplink still succeed now
 In one run they took 0.8 s, and those of the healthy receivers 0.4 s, probably behind them in the senders' `SendWindow`. The farm
 then looks overloaded, and `FrameAssigner::must_shed` drops frames.
 
-**Fix:** Only for declared uplinks: see `../uplink-accounts.md`.
+**Fix:** For declared uplinks, see [uplink-accounts.md](../uplink-accounts.md). The senders' windows and undeclared uplinks followed in
+[path-isolation.md](../path-isolation.md).
 
-**Test:** `test_other_receivers_take_the_frames_of_a_slow_uplink` is an expected failure. It is a race, so it is not strict:
-2 of 10 runs saved over 95% of the frames. It passes with `isolate` in place of the limit.
+**Tests:** `test_other_receivers_take_the_frames_of_a_slow_uplink`, `ASlowUplinkOfSomeReceiversDelaysNoOtherPiece`, `ReceiversThatKeepFailingGetFewAttempts`.

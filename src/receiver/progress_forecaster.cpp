@@ -151,13 +151,13 @@ bool ProgressForecaster::check_attempt(Attempt& attempt, TimePoint now) const {
   const bool has_progress = std::exchange(attempt.has_progress, false);
   attempt.check_time = now + timing_.progress_period;
   const bool has_cut_path = now - attempt.overdue_time >= timing_.get_cut_path_timeout();
-  if (attempt.check_time <= attempt.milestone_time && !has_cut_path && !attempt.is_stalled)
-    return false;
+  const bool is_milestone = attempt.check_time > attempt.milestone_time;
+  if (!is_milestone && !has_cut_path && !attempt.is_stalled) return false;
   // The senders spread their pieces over the wire time, which can leave long gaps.
   const Duration wire_time =
       compute_wire_time(attempt.since_start.byte_count + attempt.pending_bytes, link_bytes_per_s_);
   const bool is_on_schedule =
-      now - attempt.since_start.start_time < wire_time &&
+      attempt.pending_bytes > 0 && now - attempt.since_start.start_time < wire_time &&
       now - attempt.progress_time <
           std::max(timing_.progress_period, scale_duration(wire_time, kSlackShare));
   if (has_cut_path || (!has_progress && !is_on_schedule)) {
@@ -165,7 +165,13 @@ bool ProgressForecaster::check_attempt(Attempt& attempt, TimePoint now) const {
     const std::size_t overdue_count = attempt.overdue_senders.size();
     const bool is_changed =
         std::exchange(attempt.reported_overdue_count, overdue_count) > overdue_count;
-    return !std::exchange(attempt.is_stalled, true) || is_changed;
+    const bool is_new = !std::exchange(attempt.is_stalled, true);
+    if (!is_new && !is_changed && !is_milestone) return false;
+    // The leader drops an unsaved frame after frame_deadline, and times no other attempt.
+    attempt.milestone_time =
+        now + std::max(timing_.get_cut_path_timeout(),
+                       now - attempt.since_start.start_time - timing_.frame_deadline);
+    return true;
   }
   attempt.is_stalled = false;
   set_next_milestone(attempt, now);

@@ -160,12 +160,16 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   update_wire_time(attempt);
   if (attempt.report_time == kLongAgo && attempt.due_time != kNever)
     attempt.start_lag = get_lag(attempt, report_time);
+  const bool was_stalled = attempt.is_stalled();
   const TimePoint met_due_time =
       attempt.report_due_time == kNever ? kLongAgo : std::min(attempt.report_due_time, report_time);
-  reported_due_time_ = std::max(reported_due_time_, met_due_time);
+  reported_due_time_ =
+      std::max(reported_due_time_,
+               was_stalled ? std::min(attempt.repeat_due_time, report_time) : met_due_time);
   std::vector<SenderId> earlier_senders;
-  if (attempt.is_stalled()) earlier_senders = std::move(attempt.missing_senders);
-  attempt.report_time = report_time;
+  if (was_stalled) earlier_senders = std::move(attempt.missing_senders);
+  if (!was_stalled || !forecast.is_stalled) attempt.report_time = report_time;
+  attempt.repeat_due_time = forecast.is_stalled ? report_time + forecast.milestone_delay : kNever;
   report_time_ = std::max(report_time_, report_time);
   silent_receiver_.reset();
   attempt.missing_senders =
@@ -249,6 +253,7 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   probe_interval_ = context_.timing.stall_timeout;
   spent_retry_count_ = std::max(spent_retry_count_ - kRetriesPerSave, 0.0);
   if (attempt.due_time == kNever) return {};
+  saved_start_time_ = std::max(saved_start_time_, attempt.start_time);
   update_wire_time(attempt);
   measure_duration(attempt, now);
   attempt.sample.wire_time = std::min(attempt.sample.wire_time, attempt.sample.duration);
@@ -593,6 +598,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   std::vector<RevokeAttempt> revocations;
   for (const AttemptId id : list_attempts_to_check(is_any_cut, now)) {
     Attempt& attempt = attempts_.at(id);
+    expire_stall_report(attempt, now);
     if (is_any_cut) {
       // An attempt that waits behind a stalled one is not yet overdue itself.
       attempt.has_met_cut =
@@ -628,9 +634,24 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   return revocations;
 }
 
+// The senders explain a stall only for as long as the receiver confirms it. It may have failed
+// since.
+void AttemptMonitor::expire_stall_report(Attempt& attempt, TimePoint now) const {
+  if (std::max(attempt.repeat_due_time, context_.farm.get_restart_time()) <
+      now - context_.timing.get_lag_timeout())
+    attempt.due_time = attempt.report_due_time = std::exchange(attempt.repeat_due_time, kNever);
+}
+
 bool AttemptMonitor::is_silent(const Attempt& attempt, TimePoint now) const {
   return std::max(attempt.report_due_time, context_.farm.get_restart_time()) <
          now - context_.timing.get_lag_timeout();
+}
+
+bool AttemptMonitor::has_later_save(AttemptId id) const {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return false;
+  const TimePoint start_time = entry->second.start_time;
+  return start_time != kLongAgo && saved_start_time_ > start_time;
 }
 
 AttemptId AttemptMonitor::get_group_id(AttemptId id) const {

@@ -57,10 +57,8 @@ class AttemptMonitor {
   bool are_statuses_overdue(TimePoint now) const;
   // When the farm last carried less than the offered rate.
   TimePoint get_overload_time() const { return overload_time_; }
-  // The retry budget beyond a reserve of one rack's attempts.
-  std::size_t count_spare_retries() const {
-    return static_cast<std::size_t>(std::max(get_retry_budget() - kRetryBurstCount / 4, 0.0));
-  }
+  // True if an attempt that began later has been saved.
+  bool has_later_save(AttemptId id) const;
   Duration get_recent_lag(TimePoint now) const;
   // The first attempt of its frame group, or 0 for an unknown attempt.
   AttemptId get_group_id(AttemptId id) const;
@@ -110,6 +108,7 @@ class AttemptMonitor {
     TimePoint commit_time = kNever;
     TimePoint due_time = kNever;         // Of its end or its next milestone.
     TimePoint report_due_time = kNever;  // kNever after the receiver has reported a stall.
+    TimePoint repeat_due_time = kNever;  // Of the next report of that stall.
     TimePoint end_time = kNever;         // As forecast.
     TimePoint report_time = kLongAgo;
     Duration start_lag{};            // Of its first report. Later ones do not show the round trip.
@@ -148,6 +147,7 @@ class AttemptMonitor {
   bool may_exceed_budget(const Attempt& attempt, Duration excess_lag, TimePoint now) const;
   bool is_as_fast_as_retry(const Attempt& attempt, TimePoint now) const;
   bool is_retry_in_vain(const Attempt& attempt, TimePoint now) const;
+  void expire_stall_report(Attempt& attempt, TimePoint now) const;
   bool is_silent(const Attempt& attempt, TimePoint now) const;
   TimePoint get_expected_end_time(const Attempt& attempt) const;
   bool has_working_paths(const Attempt& attempt) const;
@@ -192,6 +192,7 @@ class AttemptMonitor {
   // Of the saved attempts, the one that was due last: when it was due, and how late it was.
   TimePoint saved_due_time_ = kLongAgo;
   Duration saved_lateness_{};
+  TimePoint saved_start_time_ = kLongAgo;  // The latest start_time of a saved attempt.
   // The latest due times of the reports that have arrived, and of those that show working paths.
   TimePoint reported_due_time_ = kLongAgo;
   TimePoint advanced_due_time_ = kLongAgo;

@@ -209,7 +209,6 @@ void FrameDispatcher::check_frames(bool awaits_claims, TimePoint now) {
     probe_time_ = now + timing_.progress_period;
     admission_.set_offered_rate(load_.estimate_offered_rate_hz());
     tracker_.set_frame_rate(load_.get_frame_rate_hz());
-    turns_.set_spare_retry_count(attempts_.count_spare_retries());
     turns_.update_suspects(now);
     waits_.record_waits(now);
     attribution_.update_bottleneck(now);
@@ -261,6 +260,8 @@ void FrameDispatcher::revoke_failed_attempts(TimePoint now) {
   };
   for (const RevokeAttempt& revocation :
        attempts_.find_failed_attempts(turns_.get_trusted_count(), can_retry, now)) {
+    turns_.get_failures().record_failure(*state_.find_frame(revocation.key)->receiver_id,
+                                         /*is_frame_dropped=*/false);
     const bool is_own_fault = revocation.cause != RevocationCause::kMissingSenders;
     if (is_own_fault || !waits_.has_outage(revocation.missing_senders))
       begin_backoff(*state_.find_frame(revocation.key), is_own_fault, now);
@@ -304,7 +305,12 @@ void FrameDispatcher::drop_expired_frames(TimePoint now) {
     if (!tracker_.admit_drop({drop.run_id, drop.range}, now)) continue;
     const FrameKey key{drop.run_id, drop.range.first};
     if (const FrameRecord* frame = state_.find_frame(key)) {
-      attempts_.record_expiry(frame->attempt, now);
+      // A later save has measured the farm, so the delay is then this attempt's own.
+      if (attempts_.has_later_save(frame->attempt)) {
+        turns_.get_failures().record_failure(*frame->receiver_id, /*is_frame_dropped=*/true);
+      } else {
+        attempts_.record_expiry(frame->attempt, now);
+      }
       // No save shows that this attempt lags. Its receiver gets its turn back, and would also get
       // the next attempt.
       if (frame->receiver_id && drop.reason == Outcome::kTransferTimeout &&

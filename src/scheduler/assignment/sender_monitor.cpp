@@ -59,7 +59,8 @@ void SenderMonitor::record_progress(const SlotReport& report,
                            !std::ranges::binary_search(report.missing_senders, sender_id));
   });
   for (const SenderId sender_id : stalling_senders) stall_times_.emplace(sender_id, report_time);
-  if (!stalling_senders.empty()) stall_report_time_ = std::max(stall_report_time_, report_time);
+  if (!stalling_senders.empty() && stalling_senders != earlier_senders)
+    stall_report_time_ = std::max(stall_report_time_, report_time);
 }
 
 std::vector<SenderId> SenderMonitor::list_cut_senders(TimePoint now) const {

@@ -55,11 +55,7 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
       receiver.assignment_count + receiver.profile.slot_count) {
     unreported_revocations_.erase(receiver_id);
   }
-  if (entry.failure_count >= 2 && state_.has_unsaved_frame(receiver_id)) {
-    failing_receivers_.insert(receiver_id);
-  } else {
-    failing_receivers_.erase(receiver_id);
-  }
+  failures_.update_receiver(receiver_id, state_.has_unsaved_frame(receiver_id));
   if (entry.skip_time != kNever && state_.has_unsaved_frame(receiver_id)) entry.skip_time = kNever;
   max_link_bytes_per_s_ = std::max(max_link_bytes_per_s_, report.peak_bytes_per_s);
   if (!has_credit(receiver_id)) return;
@@ -92,6 +88,7 @@ void TurnQueue::set_suspect(Entry& entry, bool is_suspect) {
 void TurnQueue::record_event(const LedgerEvent& event, TimePoint now) {
   host_links_.record_event(event, now);
   uplinks_.record_event(event, now);
+  failures_.record_event(event);
   if (const auto* revocation = std::get_if<AttemptRevoked>(&event);
       revocation != nullptr && revocation->cause == RevocationCause::kReceiverSilent) {
     get_entry(revocation->receiver_id).silence_time = now;
@@ -148,6 +145,7 @@ void TurnQueue::record_save(ReceiverId receiver_id, bool has_lagged, TimePoint n
   end_backoff(receiver_id);
   Entry& entry = get_entry(receiver_id);
   window_.record_save(receiver_id, now);
+  failures_.record_save(receiver_id);
   entry.has_lagged = has_lagged;
   if (!has_lagged) entry.timely_save_time = now;
 }
@@ -440,6 +438,7 @@ bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference,
 bool TurnQueue::is_host_avoided(ReceiverId receiver_id, const Preference& preference,
                                 TimePoint now) const {
   return preference.is_retry() && (host_links_.has_recent_timeout(receiver_id, now) ||
+                                   uplinks_.has_recent_failure(receiver_id, now) ||
                                    host_links_.is_crowded(receiver_id, now));
 }
 
@@ -595,8 +594,8 @@ bool TurnQueue::has_credit(ReceiverId receiver_id) const {
 // After a failure, a receiver must report again, and then gets one attempt at a time.
 bool TurnQueue::is_in_backoff(ReceiverId receiver_id, TimePoint now) {
   const Entry& entry = get_entry(receiver_id);
+  if (failures_.is_full(receiver_id)) return true;
   if (entry.failure_count == 0) return false;
-  if (entry.failure_count >= 2 && failing_receivers_.size() >= spare_retry_count_) return true;
   const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
   // After kReconnectTime, find_broken_paths decides.
   const bool is_reconnecting =

@@ -4,6 +4,7 @@
 
 #include "scheduler/assignment/balance_window.h"
 #include "scheduler/assignment/extent_planner.h"
+#include "scheduler/assignment/failure_window.h"
 #include "scheduler/assignment/host_links.h"
 #include "scheduler/assignment/return_pacer.h"
 #include "scheduler/assignment/uplink_accounts.h"
@@ -53,8 +54,6 @@ class TurnQueue {
   // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
   void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
   void end_backoff(ReceiverId receiver_id);
-  // At most this many receivers that keep failing have an attempt at the same time.
-  void set_spare_retry_count(std::size_t count) { spare_retry_count_ = count; }
   void record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now);
   void record_revocation(ReceiverId receiver_id) { unreported_revocations_.insert(receiver_id); }
   bool is_trusted(ReceiverId receiver_id, TimePoint now);
@@ -79,6 +78,7 @@ class TurnQueue {
   std::size_t get_trusted_count() const { return trusted_.size(); }
   std::size_t get_suspect_count() const { return suspects_.size(); }
   ExtentPlanner& get_extents() { return extents_; }
+  FailureWindow& get_failures() { return failures_; }
   HostLinks& get_host_links() { return host_links_; }
   UplinkAccounts& get_uplinks() { return uplinks_; }
   const UplinkAccounts& get_uplinks() const { return uplinks_; }
@@ -170,8 +170,7 @@ class TurnQueue {
   std::vector<ReceiverId> passed_receivers_;  // By the current choice, for their full uplinks.
   std::set<ReceiverId> unreported_revocations_;
   std::optional<ReceiverId> tested_receiver_;  // Of the latest link test.
-  std::set<ReceiverId> failing_receivers_;  // Those with an attempt, after two failures in a row.
-  std::size_t spare_retry_count_ = SIZE_MAX;
+  FailureWindow failures_;
   // Of any receiver so far. An undeclared link is unlimited.
   std::uint64_t max_link_bytes_per_s_ = 0;
   HostLinks host_links_;

@@ -101,6 +101,7 @@ void UplinkAccounts::end_attempt(AttemptId id, ReceiverId receiver_id, bool is_s
   const Attempt& attempt = entry.mapped();
   Account& account = *attempt.account;
   --account.open_count;
+  if (!is_saved) account.failure_time = now;
   if (attempt.start_time == kLongAgo) return;
   const Duration duration = now - attempt.start_time;
   const Duration wire_time = farm_.get_wire_time(receiver_id, attempt.frame_bytes);
@@ -156,6 +157,12 @@ bool UplinkAccounts::is_full(ReceiverId receiver_id, TimePoint now) const {
   if (!is_limited(receiver_id, now)) return false;
   const Account& account = *find_account(receiver_id);
   return static_cast<double>(account.open_count + 1) > account.max_open_count;
+}
+
+bool UplinkAccounts::has_recent_failure(ReceiverId receiver_id, TimePoint now) const {
+  const Account* const account = find_account(receiver_id);
+  return account != nullptr && account->is_declared &&
+         now - account->failure_time < farm_.get_timing().get_drop_age();
 }
 
 UplinkAccounts::Account* UplinkAccounts::find_account(ReceiverId receiver_id) const {

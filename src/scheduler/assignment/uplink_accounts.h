@@ -26,6 +26,8 @@ class UplinkAccounts {
   bool is_limited(ReceiverId receiver_id, TimePoint now) const;
   // True if the receiver's uplink has as many attempts as its limit.
   bool is_full(ReceiverId receiver_id, TimePoint now) const;
+  // True if an attempt behind the receiver's declared uplink has failed within the drop age.
+  bool has_recent_failure(ReceiverId receiver_id, TimePoint now) const;
 
  private:
   struct Account {
@@ -39,6 +41,7 @@ class UplinkAccounts {
     double max_open_count = 0;
     TimePoint decrease_time = kLongAgo;
     TimePoint limit_end_time = kLongAgo;
+    TimePoint failure_time = kLongAgo;
   };
 
   struct Member {

@@ -256,6 +256,7 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
   std::optional<ReceiverId> receiver_id;
   std::uint64_t socket_bytes = 0;
   bool is_held_back = false;
+  bool is_in_host_queue = false;
   // Of the newest writes to the sockets that have packets in this host's queue.
   TimePoint first_queued_time = kNever;
   TimePoint last_queued_time = kLongAgo;
@@ -263,7 +264,8 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
     if (std::exchange(receiver_id, write.receiver_id) != write.receiver_id) {
       const SocketBacklog backlog = read_backlog_(write.receiver_id);
       socket_bytes = backlog.byte_count;
-      if (backlog.is_in_host_queue) {
+      is_in_host_queue = backlog.is_in_host_queue;
+      if (is_in_host_queue) {
         first_queued_time = std::min(first_queued_time, write.begin_time);
         last_queued_time = std::max(last_queued_time, write.begin_time);
       }
@@ -272,6 +274,7 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
                          kQueueDelay + path_delay_ + get_extra_delay(write.receiver_id);
     }
     write.is_held_back = is_held_back && !is_congested();
+    write.is_in_host_queue = is_in_host_queue;
     if (!write.is_complete()) return false;
     const bool is_acknowledged = socket_bytes == 0;
     if (is_acknowledged || socket_bytes < write.pending_bytes) {
@@ -287,6 +290,8 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
     socket_bytes -= std::min(socket_bytes, write.pending_bytes + sizeof(ChunkHeader));
     if (!is_acknowledged) return false;
     overtaking_time_ = std::max(overtaking_time_, write.begin_time);
+    if (poll_time_ - write.begin_time < kQueueDelay + path_delay_)
+      empty_queue_time_ = std::max(empty_queue_time_, write.begin_time);
     update_round_trip(write, now);
     probe_credit_ += write.is_probed && !is_congested() ? kPiecesPerLoss : 1;
     return true;
@@ -320,12 +325,21 @@ void SendWindow::select_probe_targets(TimePoint now) {
   }
 }
 
+// The queue that all paths share was empty after the connection's oldest write began. This host's
+// own link may let a later write pass, because it serves the sockets in turn.
+bool SendWindow::has_own_queue(const Write& oldest_write) const {
+  return !oldest_write.is_in_host_queue &&
+         oldest_write.begin_time + get_period() < empty_queue_time_;
+}
+
 void SendWindow::count_pending_writes() {
   pending_count_ = pending_bytes_ = 0;
   oldest_time_ = kNever;
   std::optional<ReceiverId> receiver_id;
+  auto oldest = writes_.begin();  // Of the same connection.
   for (const Write& write : writes_) {
-    if (write.is_held_back) continue;
+    while (oldest + 1 != writes_.end() && oldest[1].receiver_id <= write.receiver_id) ++oldest;
+    if (write.is_held_back || has_own_queue(*oldest)) continue;
     const Duration extra_delay = get_extra_delay(write.receiver_id);
     if (write.begin_time < overtaking_time_ &&
         (!write.is_complete() ||

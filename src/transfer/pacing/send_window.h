@@ -85,6 +85,7 @@ class SendWindow {
     TimePoint probe_time = kNever;  // kNever until end_write.
     bool is_probed = false;
     bool is_held_back = false;
+    bool is_in_host_queue = false;
 
     bool is_complete() const { return probe_time != kNever; }
   };
@@ -113,6 +114,7 @@ class SendWindow {
   // Returns the begin_time of the latest write with progress, or kLongAgo.
   TimePoint collect_acknowledgements(TimePoint now);
   void select_probe_targets(TimePoint now);
+  bool has_own_queue(const Write& oldest_write) const;
   void count_pending_writes();
 
   const SocketBacklogReader read_backlog_;
@@ -120,6 +122,8 @@ class SendWindow {
   std::uint64_t delivered_bytes_ = 0;
   TimePoint acknowledgement_time_ = kLongAgo;
   TimePoint overtaking_time_ = kLongAgo;  // Writes that began earlier are overtaken.
+  // The latest begin_time of a write that has met no queue.
+  TimePoint empty_queue_time_ = kLongAgo;
   // Of the writes that are not overtaken.
   std::size_t pending_count_ = 0;
   std::uint64_t pending_bytes_ = 0;

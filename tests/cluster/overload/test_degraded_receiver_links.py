@@ -7,7 +7,6 @@ from cluster_harness import (
     make_event,
     run_to_completion,
 )
-from known_issues import KnownIssueError
 
 
 @pytest.fixture(scope="module")
@@ -29,14 +28,8 @@ def test_drops_of_a_slow_uplink_name_no_healthy_node(slow_uplink_report):
 
 
 # See journal/bugs/slow-uplink-sheds-frames.md.
-@pytest.mark.xfail(
-    raises=KnownIssueError, reason="a race: one uplink's limit is taken for the farm's"
-)
 def test_other_receivers_take_the_frames_of_a_slow_uplink(slow_uplink_report):
-    saved_count = slow_uplink_report["frames_saved"]
-    offered_count = slow_uplink_report["frames_offered"]
-    if saved_count < 0.95 * offered_count:
-        raise KnownIssueError(f"saved_count={saved_count}, offered_count={offered_count}")
+    assert slow_uplink_report["frames_saved"] >= 0.95 * slow_uplink_report["frames_offered"]
 
 
 def test_declared_slow_uplink_is_relieved_and_diagnosed(tmp_path):

@@ -46,13 +46,32 @@ TEST_F(ProgressForecasterTest, MeasuresAnUndeclaredLinkWithFewEvenlySpacedReport
   EXPECT_NEAR(forecaster_.get_peak_bytes_per_s(), 1e6, 1e3);
 }
 
-TEST_F(ProgressForecasterTest, ReportsALateStallOnceAtTheNextMilestone) {
+TEST_F(ProgressForecasterTest, ReportsALateStallAtTheNextMilestoneAndThenAsPromised) {
   list_attempts({AttemptId{1}});
   receive_bytes(600ms, 1000);
   const auto forecasts = receive_bytes(140ms, 0);
   ASSERT_EQ(forecasts.size(), 1);
   EXPECT_TRUE(forecasts[0].is_stalled);
-  EXPECT_TRUE(receive_bytes(1s, 0).empty());
+  const auto repeats = receive_bytes(1s, 0);
+  EXPECT_NEAR(repeats.size(), 1s / forecasts[0].milestone_delay, 1);
+  EXPECT_LE(repeats.size(), 8);
+  for (const ProgressForecast& repeat : repeats) EXPECT_EQ(repeat.milestone_delay, 160ms);
+}
+
+// A saved frame can wait for an absent sender indefinitely.
+TEST_F(ProgressForecasterTest, RepeatsAStallEverMoreRarelyAfterTheDeadline) {
+  list_attempts({AttemptId{1}});
+  receive_bytes(Timing{}.frame_deadline, 0);
+  EXPECT_LE(receive_bytes(60s, 0).size(), 12);
+}
+
+// The link is ten times as fast as declared.
+TEST_F(ProgressForecasterTest, ASlowSyncIsAStallWhileTheDeclaredWireTimeStillRuns) {
+  forecaster_ = {Timing{}, kFrameBytes / 2};
+  list_attempts({AttemptId{1}});
+  receive_bytes(200ms, kFrameBytes / 200);
+  slots_.front().missing_senders.clear();
+  EXPECT_TRUE(receive_bytes(300ms, 0).back().is_stalled);
 }
 
 TEST_F(ProgressForecasterTest, ReportsTheProgressingSendersOnlyWithAStall) {
@@ -70,7 +89,7 @@ TEST_F(ProgressForecasterTest, ReportsTheProgressingSendersOnlyWithAStall) {
   FAIL() << "the attempt did not stall";
 }
 
-TEST_F(ProgressForecasterTest, ReportsACutPathOnceWhileOtherPiecesArrive) {
+TEST_F(ProgressForecasterTest, ReportsACutPathWhileOtherPiecesArrive) {
   list_attempts({AttemptId{1}});
   int stall_count = 0;
   for (Duration time{}; time < 400ms; time += 1ms) {
@@ -80,7 +99,7 @@ TEST_F(ProgressForecasterTest, ReportsACutPathOnceWhileOtherPiecesArrive) {
       stall_count += forecast.is_stalled;
     }
   }
-  EXPECT_EQ(stall_count, 1);
+  EXPECT_EQ(stall_count, 2);
 }
 
 TEST_F(ProgressForecasterTest, TheForecastFollowsALinkThatBecomesSlow) {
@@ -103,7 +122,9 @@ TEST_F(ProgressForecasterTest, TheRevocationOfAnOlderAttemptIsNoProgress) {
   list_attempts({AttemptId{1}, AttemptId{2}});
   ASSERT_EQ(receive_bytes(100ms, 0).size(), 1);
   list_attempts({AttemptId{2}});
-  EXPECT_TRUE(receive_bytes(100ms, 0).empty());
+  const auto forecasts = receive_bytes(100ms, 0);
+  ASSERT_EQ(forecasts.size(), 1);
+  EXPECT_TRUE(forecasts[0].is_stalled);
 }
 
 }  // namespace

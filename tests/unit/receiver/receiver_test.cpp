@@ -214,7 +214,7 @@ TEST_F(ReceiverTest, TestsThePathsOfItsGroupOnceAndThenReportsThat) {
   EXPECT_EQ(output_.report.path_test_position, 7);
 }
 
-TEST_F(ReceiverTest, ReportsEachStallAndItsEndOnce) {
+TEST_F(ReceiverTest, ReportsEachStallItsEndAndThatItLasts) {
   start_receiver();
   output_.progress.missing_senders = {SenderId{0}, SenderId{1}};
   receive_view(1, {{kKey, kAttempt}});
@@ -226,7 +226,7 @@ TEST_F(ReceiverTest, ReportsEachStallAndItsEndOnce) {
     receiver_->advance_time(now_ += 1ms);
     if (output_.report.sequence > sequence) report_times_ms.push_back((now_ - start_time) / 1ms);
   }
-  EXPECT_THAT(report_times_ms, ElementsAre(20, 660, 680));
+  EXPECT_THAT(report_times_ms, ElementsAre(20, 180, 340, 500, 660, 680));
 }
 
 TEST_F(ReceiverTest, AClosedConnectionWaitsForTheNextReportAndLeavesTheSenderReachable) {

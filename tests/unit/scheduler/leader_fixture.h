@@ -121,7 +121,7 @@ class LeaderTest : public testing::Test {
                                 SlotStatus::kBuilding,
                                 380,
                                 {SenderId{1}},
-                                ProgressForecast{.is_stalled = true}});
+                                ProgressForecast{true, 160ms}});
       } else if (measured_wire_time_) {
         report.slots.push_back(
             {key,

@@ -151,8 +151,19 @@ TEST_F(AttemptMonitorTest, AForecastCountsOnlyWithinTheAllowanceOfTheExpectedDur
 // Their pieces may be much smaller. The queue ends after 900 ms, and its excuse decays with it.
 TEST_F(AttemptMonitorTest, ASendersQueueProtectsAnAttemptThatNewerFramesPass) {
   farm_.record_status({.sender_id = SenderId{0}, .queue_delay = 900ms}, now_);
-  report_forecast(begin_attempt(kSlowReceiver), {true});
+  report_forecast(begin_attempt(kSlowReceiver), {true, 1s});
   EXPECT_EQ(wait_for_revocation(), 564ms);
+}
+
+// The sender's queue explains the stall in both cases.
+TEST_F(AttemptMonitorTest, AReceiverThatFailsDuringAStallLosesItsAttempt) {
+  farm_.record_status({.sender_id = SenderId{0}, .queue_delay = 2s, .position = UINT64_MAX}, now_);
+  const AttemptId attempt = begin_attempt(kSlowReceiver);
+  for (int count = 0; count < 3; ++count) {
+    report_forecast(attempt, {true, 160ms});
+    for (const TimePoint end_time = now_ + 160ms; now_ < end_time;) ASSERT_EQ(advance_time(), 0);
+  }
+  EXPECT_LT(wait_for_revocation(), 100ms);
 }
 
 TEST_F(AttemptMonitorTest, ASampleCountsTheAttemptsThatStartedAfterItsOwn) {
@@ -201,7 +212,7 @@ TEST_F(AttemptMonitorTest, AnUnmeasuredLinkHasTheMeanRateOfThoseWithItsDeclarati
 
 TEST_F(AttemptMonitorTest, ASyncMayUseAQuarterOfTheSlack) {
   attempts_.record_progress(
-      {.attempt = begin_attempt(kSlowReceiver), .forecast = ProgressForecast{true}}, now_);
+      {.attempt = begin_attempt(kSlowReceiver), .forecast = ProgressForecast{true, 1s}}, now_);
   EXPECT_EQ(wait_for_revocation(), 425ms);
 }
 

@@ -1,5 +1,6 @@
 // A frame gets the retries that save it, and no retry that costs it.
 #include "leader_fixture.h"
+#include "protocol/uplink.h"
 
 namespace tfb {
 namespace {
@@ -29,6 +30,18 @@ TEST_F(RetryTest, ReceiversThatKeepFailingLeaveAReserveOfRetries) {
   for (const SaveFrame& save : std::span(saves).last(100)) EXPECT_LT(save.age, 400ms);
 }
 
+// Their turns are overdue, and each attempt loads the senders and the bottleneck in vain.
+TEST_F(RetryTest, ReceiversThatKeepFailingGetFewAttempts) {
+  constexpr std::uint32_t kReceiverCount = 300;
+  start_leader(std::vector<double>(kReceiverCount, 2));
+  for (std::uint32_t index = 0; index < kReceiverCount / 3; ++index)
+    receivers_missing_a_piece_.insert(ReceiverId{index});
+  publish_frames(600, 5ms);
+  const std::size_t earlier_count = list_commands<RevokeAttempt>().size();
+  publish_frames(400, 5ms);
+  EXPECT_LT(list_commands<RevokeAttempt>().size() - earlier_count, 60);
+}
+
 TEST_F(RetryTest, ARetryAvoidsAReceiverWithAStalledAttempt) {
   ClusterState state = make_running_cluster(1, {1, 1});
   TurnQueue turns(state, state.partitions[0], farm_);
@@ -40,6 +53,21 @@ TEST_F(RetryTest, ARetryAvoidsAReceiverWithAStalledAttempt) {
   }
   EXPECT_EQ(turns.choose_receiver(0, {}, now_).value().receiver_id, ReceiverId{0});
   EXPECT_EQ(turns.choose_receiver(0, {now_}, now_).value().receiver_id, ReceiverId{1});
+}
+
+TEST_F(RetryTest, ARetryAvoidsTheUplinkOfAFailedAttempt) {
+  ClusterState state = make_running_cluster(1, {1, 1, 1});
+  TurnQueue turns(state, state.partitions[0], farm_);
+  for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}, ReceiverId{2}}) {
+    state.receivers[to_integer(id)].profile.labels[kUplinkLabel] = id == ReceiverId{1} ? "a" : "b";
+    farm_.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now_);
+    turns.update_receiver(id, now_);
+  }
+  const TurnQueue::Preference retry{.report_time = now_, .lookahead_count = 3};
+  ASSERT_NE(turns.choose_receiver(0, retry, now_).value().receiver_id, ReceiverId{1});
+  turns.record_event(FrameAssigned{.attempt = AttemptId{1}, .receiver_id = ReceiverId{2}}, now_);
+  turns.record_event(AttemptRevoked{.attempt = AttemptId{1}, .receiver_id = ReceiverId{2}}, now_);
+  EXPECT_EQ(turns.choose_receiver(0, retry, now_).value().receiver_id, ReceiverId{1});
 }
 
 class SenderEvidenceTest : public LeaderTest {

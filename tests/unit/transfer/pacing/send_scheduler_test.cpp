@@ -313,6 +313,32 @@ TEST(SendSchedulerTest, KeepsItsRateWhenMostPathsBecomeLong) {
   }
 }
 
+// Half of the receivers share an uplink that carries a third of their load, with a queue of 150 ms.
+TEST(SendSchedulerTest, ASlowUplinkOfSomeReceiversDelaysNoOtherPiece) {
+  constexpr std::uint32_t kReceiverCount = 80;
+  ModelSender sender;
+  for (std::uint32_t index = 0; index < kReceiverCount; ++index)
+    sender.scheduler.connect_receiver({ReceiverId{index}, kIncarnation}, kStart);
+  TimePoint uplink_idle_time = kStart;
+  sender.get_extra_delay = [&](ReceiverId id) -> Duration {
+    if (sender.now < kStart + 1s || to_integer(id) % 4 < 2) return 0ns;
+    uplink_idle_time = std::clamp(uplink_idle_time, sender.now, sender.now + 150ms) + 24ms;
+    return uplink_idle_time - sender.now;
+  };
+  for (std::uint32_t index = 0; index < 1000; ++index) {
+    sender.add_piece(index, 14'000, 1, ReceiverId{index % kReceiverCount});
+    sender.run_for(4ms);
+  }
+  sender.run_for(10s);
+  Duration longest_wait{};
+  for (const ModelSender::Write& write : sender.writes) {
+    const TimePoint add_time = kStart + (to_integer(write.attempt) - 1) * 4ms;
+    if (to_integer(write.receiver_id) % 4 < 2)
+      longest_wait = std::max(longest_wait, write.time - add_time);
+  }
+  EXPECT_LT(longest_wait / 1ms, 2 * kOverdueDelay / 1ms);
+}
+
 TEST(SendSchedulerTest, ProbesADistantReceiverOnlyAfterItsRoundTrip) {
   ModelSender sender;
   const ReceiverId distant_id{1000};
