@@ -158,4 +158,5 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [scenarios-0.4](scenarios-0.4.md): Scenario runs before release 0.4.0, and what viewers cost.
 - [source-review](source-review.md): A review of defaults, stored formats and dependencies.
 - [role-structure](role-structure.md): One leader, slot classes by job, and asserted invariants.
+- [checker-review](checker-review.md): An independent review of the checkers, and six earlier leads.
 - [operations-profile](operations-profile.md): A simulator profile for operator procedures with pending frames.

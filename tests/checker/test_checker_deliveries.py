@@ -155,6 +155,30 @@ def test_frame_with_backups_may_be_lost_only_with_all_of_them(run, second_node, 
     assert get_failures(run.check_promises()) == expected
 
 
+@pytest.mark.parametrize(
+    ("wiped_names", "expected"),
+    [(["sender-0", "receiver-1"], {}), (["sender-0"], {"durability": 1})],
+)
+def test_backup_before_the_release_of_the_pieces_prevents_a_loss(run, wiped_names, expected):
+    run.frames[FRAME_ID].add_record(5.05, "backup_saved", receiver="receiver-1")
+    run.add_fault("wipe", ["receiver-2"], 5.1, 6)
+    run.add_fault("wipe", wiped_names, 5.5, 5.51)
+    lose_frame(run)
+    assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(("exit_count", "expected"), [(3, {}), (2, {"durability": 1})])
+def test_frame_may_fail_only_after_max_delivery_count_exits(run, exit_count, expected):
+    frame = run.frames[FRAME_ID]
+    frame.get_record("frame_released")["result"] = "failed"
+    frame.acquisitions = []
+    for index in range(exit_count):
+        acquire_s = 5.02 + index / 10
+        frame.acquisitions.append(Acquisition(2, acquire_s, None, is_possible_redelivery=index > 0))
+        run.add_fault("kill", ["reconstruction-2"], acquire_s + 0.02, acquire_s + 0.04)
+    assert get_failures(run.check_promises()) == expected
+
+
 @pytest.mark.parametrize(("release_s", "expected"), [(5.6, {}), (5.1, {"durability": 1})])
 def test_senders_may_not_release_before_the_backup(run, release_s, expected):
     frame = run.frames[FRAME_ID]

@@ -11,6 +11,7 @@ from tfb_cluster.checker.limits import (
     CLOCK_TOLERANCE_S,
     DEADLINE_S,
     INJECTION_DELAY_S,
+    MAX_DELIVERY_COUNT,
     MIN_WORKER_TIMEOUT_S,
     RECOVERY_S,
 )
@@ -122,16 +123,16 @@ def is_sender_copy_lost(history: History, row: int, time_s: float) -> bool:
 
 
 def _find_loss_defect(history: History, row: int) -> str | None:
-    """A loss needs the end of the owner's copy, and of the senders' or of every backup."""
+    """A loss needs the end of the owner's copy, of every backup, and of the senders' copy."""
     frame = history.ledger.frames[row]
     owner_losses = _list_losses(history, row, ProcessId(Role.RECEIVER, frame.owners[-1]))
     if not owner_losses:
         return "lost, though its owner's copy survived"
+    for index in sorted(frame.backup_unix_us):
+        losses = _list_losses(history, row, ProcessId(Role.RECEIVER, index))
+        if not any(fault.event.action in DISK_LOSS_ACTIONS for fault in losses):
+            return f"lost, though its backup on receiver-{index} survived"
     if frame.had_backup_at_piece_release:
-        for index in sorted(frame.backup_unix_us):
-            losses = _list_losses(history, row, ProcessId(Role.RECEIVER, index))
-            if not any(fault.event.action in DISK_LOSS_ACTIONS for fault in losses):
-                return f"lost, though its backup on receiver-{index} survived"
         return None
     # By then the owner has fetched the frame again, or another receiver has a backup.
     copy_deadline_s = max(
@@ -174,8 +175,11 @@ def _find_durability_defect(history: History, row: int) -> str | None:
     if frame.release_result == "lost":
         return _find_loss_defect(history, row)
     if frame.release_result == "failed":
-        are_all_interrupted = len(deliveries) > 1 and not done_times_s
-        return None if are_all_interrupted else "failed, though it did not crash reconstruction"
+        if done_times_s:
+            return "failed, though reconstruction completed it"
+        if len(deliveries) < MAX_DELIVERY_COUNT:
+            return f"failed after {len(deliveries)} deliveries: expected {MAX_DELIVERY_COUNT}"
+        return None
     if not done_times_s:
         is_record_lost = history.due_times_s[row] <= history.timeline.get_record_loss_s(client)
         if is_record_lost and frame.release_result is not None and not frame.has_owner_restarted:

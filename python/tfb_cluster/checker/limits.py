@@ -6,6 +6,7 @@ HEALTH_MARGIN_S = 5.0  # A receiver is unhealthy for this long after a fault.
 BACKUP_DEADLINE_S = 10.0  # From the loss of a saved frame's owner to the frame's backup.
 MIN_WORKER_TIMEOUT_S = 5.0  # The frames behind a worker that holds one this long may move.
 WORKER_TIMEOUT_FACTOR = 6  # Beyond that minimum, the timeout in declared processing times.
+MAX_DELIVERY_COUNT = 3  # A frame fails only after at least this many workers have exited with it.
 BALANCE_WINDOW_S = 60.0
 BALANCE_FRACTION = 0.1
 BALANCE_FLOOR_FRAME_COUNT = 1.1
