@@ -1,4 +1,7 @@
-# The report of an active run counts unpublished ids as pending (fixed in part)
+# The report of an active run counts unpublished ids as pending
+
+**Closed in 0.4.0:** see [the run bounds](../run-bounds.md).
+Tested by `ActiveRunCountsNoIdsBelowAnOpenStart` and `ActiveRunCountsNoIdsOfAJumpBeforeTheirDrop`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model.
 
@@ -15,5 +18,4 @@ start is open, the report likewise counts every id from 0. The final report is r
 **Open:** The ids below a stray that is at most 1,024 ahead, or below two adjacent strays, are still `pending`. So are those below an
 open start: neither the ledger nor the status says that a start is open.
 
-**Test:** `report_test.cpp`: `ActiveRunCountsNoIdsBelowASavedStrayAsPending`, and the strict expected failure
-`KnownIssueActiveRunCountsTheIdsBelowAnOpenStartAsPending`.
+**Test:** `report_test.cpp`: `ActiveRunCountsNoIdsBelowASavedStrayAsPending`.

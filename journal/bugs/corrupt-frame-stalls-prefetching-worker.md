@@ -1,5 +1,8 @@
 # One corrupt frame stalled a prefetching worker
 
+**Closed in 0.4.0:** see [serialized redeliveries](../redelivery.md).
+Tested by `BurstCostsAPrefetchingWorkerNoOtherFrame` and `OneCorruptFrameCostsAWorkerThatTakesOnlyPairsNoOtherFrame`. What follows is the earlier state.
+
 **Found by:** An independent tester, a model.
 
 **How it showed:** The worker acquires its next frame, without a timeout, before it processes the current one. With one
@@ -20,5 +23,3 @@ are still drained for an isolation. So a small farm drops more than in 0.2.0, wh
 [Elimination for all](elimination-fails-healthy-frames.md) narrowed that gap, and was undone.
 
 **Tests:** `OneCorruptFrameCostsAPrefetchingWorkerNoOtherFrame`.
-`KnownIssueBurstFillsTheSlotsOfAPrefetchingWorker`, `KnownIssueOneCorruptFrameStallsAWorkerThatTakesOnlyPairs` and
-`KnownIssueFramesThatCrashAPrefetchingWorkerOnlyTogetherFail` are expected failures.

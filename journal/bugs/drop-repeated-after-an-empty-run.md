@@ -9,8 +9,6 @@ that id. A restart 42 ms later leaves the run empty, and the next run drops id 1
 of an id that the remaining readouts have reached. The effect is that of [the void drop](outcomes-in-two-runs.md), under
 another condition. No fix was tried.
 
-**Test.** `KnownIssueDropOfARunWithoutFramesIsDecidedTwice` is expected to fail.
-
 **Related seeds.** These two are the void drop itself. In 14,023,895, sender 0 has been rolled back, and reports 22 as its
 latest id at a boundary of 38. In 14,072,574, a duplicate without pieces has the name of sender 0 at the restart, and the
 original reports ids 61 and 62 only 0.3 s later.

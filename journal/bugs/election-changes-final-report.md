@@ -1,5 +1,8 @@
 # An election changes a final report after a recovery
 
+**Closed in 0.4.0:** a [late frame](../copy-claims.md) raises no end.
+Tested by `test_elections_keep_the_final_report_of_a_run_with_a_late_receiver`. What follows is the earlier state.
+
 **Found by:** an independent tester, a model. It is a regression of
 [bug-subscription-without-a-leader-reserves-no-run-id.md](subscription-without-a-leader-reserves-no-run-id.md).
 
@@ -27,6 +30,5 @@ those frames, as in 0.2.0.
 
 **Tests:** `LostSubscriptionTest` in `orphaned_backups_test.cpp`. `ElectionKeepsTheEndOfAStoppedRun` and
 `ElectionRaisesNoEndToAForgottenStray` were the expected failures.
-The open case and the cost are strict expected failures: `KnownIssueReplicaThatHasNotServedChangesTheEndOfAStoppedRun` and
-`KnownIssueSuccessorOmitsAnEndThatTheLeaderHasNotCommitted`. That fixture marks the subscriptions itself, so
+The open case and the cost had strict expected failures. That fixture marks the subscriptions itself, so
 `test_elections_keep_the_final_report_of_a_run_with_a_late_receiver` covers the call in `Replica::serve_nodes`.

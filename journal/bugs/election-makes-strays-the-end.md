@@ -1,5 +1,8 @@
 # After an election, three strays set a run's end
 
+**Closed in 0.4.0:** see [the run bounds](../run-bounds.md). Fifteen strays in a row [still move the end](real-ids-and-strays-at-a-run-end.md).
+Tested by `TrailingStraysDoNotMoveTheEndWhileTwoRecentIdsAreReal`. What follows is the earlier state.
+
 **Found by:** an independent tester, a model. Release 0.2.0 has it too.
 
 **How it showed:** After frame 199, all readouts published the ids 1,000,000, 2,000,000 and 3,000,000 and paused. The leader was
@@ -18,4 +21,3 @@ did. No format changes.
 to sparse ids, so a longer window would put more real frames outside the run. It was not tried.
 
 **Tests:** `StrayIdTest.TrailingStraysDoNotMoveTheEndAfterAnElection` and `TrailingStraysDoNotMoveTheBoundaryAfterAnElection`.
-`KnownIssueNineTrailingStraysMoveTheEnd` is an expected failure.

@@ -1,5 +1,8 @@
 # Elimination failed healthy frames
 
+**Closed in 0.4.0:** [serialized redeliveries](../redelivery.md) replace the inference. A healthy frame can still [fail with corrupt ones](frame-fails-with-other-receivers-frame.md).
+Tested by `ExitCountsForEveryFrameOfTheProcess`. What follows is the earlier state.
+
 **Found by:** An independent tester, a model.
 
 **How it showed:** Four regressions of the change that identified every corrupt frame by [elimination](../loss-attribution.md#elimination).
@@ -22,7 +25,7 @@ thread pool dropped 26 to 47 of 200 in seven runs, and failed none. A stopping p
 the worker timeout [fails a healthy frame](healthy-frame-fails-after-other-abandonment.md), as in 0.2.0.
 
 **Open:** If each cancelled thread creates its next consumer itself, 1 of 150 healthy frames still failed in each of two runs (2 and 7 with isolation for all).
-Its calls are those of a thread that has handled its own error (`KnownIssueCancelledThreadThatCreatesAConsumerShowsASurvival`). Without that evidence,
+Its calls are those of a thread that has handled its own error. Without that evidence,
 such workers [dropped frames](adjacent-corrupt-frames-stall-worker.md).
 
 **Tests:** `FramesThatCrashAWorkerOnlyTogetherDoNotFail`, `HealthyFrameDoesNotFailIfItsCancelledConsumerIsNewerThanTheError` and

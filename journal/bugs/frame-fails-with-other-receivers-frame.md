@@ -21,5 +21,6 @@ a model, then found it worse than the bug, because a failed frame is kept as a f
 **Rejected by reading:** A consumer could record that its process holds frames of another buffer. That needs a new field in the
 slot, and is not sufficient: the two receivers would also have to deliver their suspected frames at different times.
 
-**Test:** `test_healthy_frame_does_not_fail_with_a_frame_of_another_receiver` (expected failure), with two replays as the
-receivers.
+**Test:** `test_healthy_frame_does_not_fail_with_a_frame_of_another_receiver` (a strict expected failure), with two replays as the
+receivers. It was removed with the inference that [serialized redeliveries](../redelivery.md) replaced, but a review, by a model, found that it still fails.
+There `LossCounter` has the role of `LossObserver`. A worker that takes only full batches can likewise lose a healthy frame with a new corrupt one each time.

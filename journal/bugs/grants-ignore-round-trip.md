@@ -17,4 +17,4 @@ retries. So the grants are not the only cause, or they prevent another.
 
 **Fix:** None. A window that includes the round trip needs a measurement of it without the queue, and changes every congested link.
 
-**Tests:** `KnownIssueGrantsLeaveADistantLinkIdle` is an expected failure, and `GrantsFillANearbyLink` is its control.
+**Tests:** `GrantsFillADistantLink` was an expected failure, and `GrantsFillANearbyLink` is its control.

@@ -24,7 +24,7 @@ the [open issues](one-host-blocks-ring.md) of one without.
 
 **Open:** These still drop the frames of one overflow: rings that are used in another order, fill at different rates or
 together take under three quarters of the region; half-empty slots behind a constant header whose offset is not on their grid;
-and a delayed frame in the incomplete first round that a sender sees (`KnownIssueIncompleteFirstRoundCountsAsAWrap`).
+and a delayed frame in the incomplete first round that a sender sees.
 Forgiving that first wrap would forgive one of an allocator too.
 
 **Tests:** `test_nearly_full_ring_with_a_header_segment_releases_a_delayed_frame`, `test_shared_segments_do_not_fill_a_ring`;

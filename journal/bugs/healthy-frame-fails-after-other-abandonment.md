@@ -1,5 +1,8 @@
 # A healthy frame failed when a supervisor cancelled it
 
+**Closed in 0.4.0:** [serialized redeliveries](../redelivery.md) replace the inference. A healthy frame can still [fail with corrupt ones](frame-fails-with-other-receivers-frame.md).
+Tested by `DecisiveDeliveryWaitsForHalfTheWorkerTimeoutAfterAnAbandonment`. What follows is the earlier state.
+
 **Found by:** An independent tester, a model.
 
 **How it showed:** A corrupt frame ended its thread, and a supervisor then cancelled the other threads. A healthy frame
@@ -30,7 +33,6 @@ A supervisor with 4 threads, up to 20% corrupt frames and 130 frames:
 | An older consumer must continue (chosen) | 0 | 32 |
 
 **Tests:** `HealthyFrameDoesNotFailIfOneProcessCancelsItRepeatedly`, `FrameThatThreadsAbandonInTurnWaitsUntilTheirProcessIsGone` and
-`NewConsumerShowsNoSurvivalIfItsThreadHasAbandonedSeveralFrames`. `KnownIssueFrameFailsIfItsStoppingProcessOutlivesTheWorkerTimeout` and
-`KnownIssueNewFramesWaitIfAllThreadsRestart` are expected failures.
+`NewConsumerShowsNoSurvivalIfItsThreadHasAbandonedSeveralFrames`.
 The first fixes have `RestartedReceiverKnowsThatAProcessMayBeExiting` and `NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedTheFrame`
 in `tests/unit/client/worker_process_test.cpp`.

@@ -21,11 +21,10 @@ Rejected on paper: counting only payloads misses a ring of half-empty slots, and
 still lets a few pieces of a shuffled free list fill the region.
 
 **Cost:** 32 bytes more per held piece. A ring of which over a quarter is irregular gaps now drops the frames of one overflow.
-So does a ring of unequal pieces whose sender restarts during the delay, since it does not see those that it had released
-(`KnownIssueUnseenPiecesOfUnequalSizeDoNotCount`). Both publish what an allocator may, so the copy is kept.
+So does a ring of unequal pieces whose sender restarts during the delay, since it does not see those that it had released. Both publish what an allocator may, so the copy is kept.
 
 **Open:** An allocator with three or more equidistant pools, which has used only one offset of each, publishes exactly what a
-ring of that many slots does (`KnownIssueEquidistantPoolsAreTakenForSlots`).
+ring of that many slots does.
 
 **Tests:** `test_one_piece_at_a_high_offset_releases_no_delayed_frame`; `CountsNoJumpAsFilledSpace`, `IgnoresAShuffledFreeList`
 and `CountsUnseenPiecesOfEqualSize` in `ring_monitor_test.cpp`.

@@ -1,5 +1,8 @@
 # A Python worker's iterator kept a deleted buffer
 
+**Closed in 0.4.0:** a failed consumer keeps no mapping either.
+Tested by `test_failed_worker_keeps_no_deleted_buffer`. What follows is the earlier state.
+
 **Found by:** An independent tester, a model.
 
 **How it showed:** `frames.buffer` was deleted on a volume with space for only one. The worker waited for the new buffer while

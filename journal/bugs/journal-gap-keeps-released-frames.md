@@ -1,5 +1,8 @@
 # A restoration kept released frames in their slots, and lost later saved frames
 
+**Closed in 0.4.0:** with [history summaries](../history-summaries.md), a restored frame needs no slot.
+Tested by `RestoresMoreFramesThanTheFarmHasSlotsInBoundedCommands`. What follows is the earlier state.
+
 **Found by:** an independent tester, a model. Release 0.2.0 has it too.
 
 **How it showed:** Workers released frames while all senders were stopped. The journals then had the saves, a checkpoint, and no release.
@@ -24,5 +27,4 @@ free slot. That one fetches it or finds no copy, as its owner would have. The co
 
 **Test:** In `RestorationPlan`: `ACheckpointReleasesTheReplayedFramesThatItHasAsReleased`, and
 `ACheckpointWithoutTheSaveReleasesNoReplayedFrame` for the opposite error.
-In `JournalGapTest`: `TheLaterFrameIsRestoredAfter*` and `ARelocatedFrameIsNotReleased`; no cluster test covers the relocation. The limit is the strict
-expected failure `KnownIssueTheLaterFrameIsNotRestoredWithoutAnotherFreeSlot`.
+In `JournalGapTest`: `TheLaterFrameIsRestoredAfter*` and `ARelocatedFrameIsNotReleased`; no cluster test covers the relocation. The limit had a strict expected failure.

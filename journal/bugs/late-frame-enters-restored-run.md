@@ -1,5 +1,8 @@
 # A late node put another run's frame into a restored run with the same id
 
+**Closed in 0.4.0:** a copy is [identified by its content](../stored-identity.md).
+Tested by `test_late_frame_enters_no_other_run_after_a_second_recovery`. What follows is the earlier state.
+
 **Found by:** a model, by reading the code.
 
 **How it showed:** Only in tests of the planner. Two histories continued one copy of the log, each started a run with the same id, and
@@ -14,7 +17,7 @@ gap. The run's own frames from the terms in that gap were then taken for another
 lower one knows another run. That needs no clock. A restoration reaches the senders as a snapshot, so a start in a journal is never a
 repeated one. Otherwise the bound is now the last position before that gap. The stored formats are unchanged.
 
-**Open:** `KnownIssueLateFrameEntersARestoredRunWithTheSameId` is expected to fail in two cases.
+**Open:** Two cases had an expected failure.
 
 | Case | Why it is not fixed |
 |---|---|

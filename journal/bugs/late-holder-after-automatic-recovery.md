@@ -1,5 +1,8 @@
 # A late holder kept the last copies of frames that a restored log had dropped
 
+**Closed in 0.4.0:** the outcome stays, and the report lists the frame as [late](../copy-claims.md).
+Tested by `DroppedFrameKeepsItsOutcomeAndIsAdoptedAsLate` and `ReportIncludesTheFramesOfALateHolder`. What follows is the earlier state.
+
 **Found by:** an independent tester, a model.
 
 **How it showed:** All replicas were restored from copies during a run, and recovered by themselves, because no running node knew
@@ -17,6 +20,6 @@ cluster could not be told from one that had stopped at the time of the copies. C
 
 **Failed attempt:** Every new term marked the active run's end as presumed until its next save, so that a late node could raise it. An
 independent tester, a model, showed that a recovery which lost nothing then added 999,995 `unknown` frames to an old run's final report,
-and that a run of 40 frames could report 10^9. That was worse than the omission, and was undone. `KnownIssueStopBeforeALossIsNoticedOmitsTheLostFrames` is expected to fail.
+and that a run of 40 frames could report 10^9. That was worse than the omission, and was undone.
 
 **Test:** `OrphanedBackupsTest.FrameThatWasDroppedAfterTheLossOfItsSaveIsOrphaned`.

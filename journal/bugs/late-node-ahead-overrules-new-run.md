@@ -1,5 +1,8 @@
 # A late node with a higher position stopped the run that had begun after a restore
 
+**Closed in 0.4.0:** [epochs](../history-summaries.md) replace the order by positions and clocks.
+Tested by `FrameOfTheActiveRunIsRestoredWhicheverLogHasTheHigherPositions`. What follows is the earlier state.
+
 **Found by:** an independent tester, a model.
 
 **How it showed:** All replicas were restored from copies, and recovered by themselves. The next run took a lost run's id. A node
@@ -35,10 +38,10 @@ second, or its term was over 102 days old. [A restored run](late-frame-enters-re
 run with its id. Both bounds can also be too low, so that a frame of the active run is taken for another run's: it is not restored,
 and its receiver quarantines it once the run has used its id.
 
-| Case | Why it is not fixed | Expected failure |
-|---|---|---|
-| The lost leader's clock was over 102 days ahead | The offset has 35 bits, so 150 days ahead is the position of a term 54 days ago, whose frames must not enter the run. More bits change the stored positions. | `KnownIssueFrameOfTheActiveRunConflictsIfTheLostLeadersClockWasFarAhead` |
-| The replicas are rolled back with their restart records, as by snapshots of running virtual machines. No recovery takes place, so the first bound is the previous one. | Ignoring that bound for a position with a later offset would fix it. But a restore with a clock that is behind gives the same log, lost term and offset (`ALateFrameEntersNoOtherRunIfTheNewLeadersClockIsBehind`), and workers would get the wrong bytes there. | `KnownIssueFrameOfTheActiveRunConflictsAfterARollbackWithoutARecovery` |
+| Case | Why it is not fixed |
+|---|---|
+| The lost leader's clock was over 102 days ahead | The offset has 35 bits, so 150 days ahead is the position of a term 54 days ago, whose frames must not enter the run. More bits change the stored positions. |
+| The replicas are rolled back with their restart records, as by snapshots of running virtual machines. No recovery takes place, so the first bound is the previous one. | Ignoring that bound for a position with a later offset would fix it. But a restore with a clock that is behind gives the same log, lost term and offset (`ALateFrameEntersNoOtherRunIfTheNewLeadersClockIsBehind`), and workers would get the wrong bytes there. |
 
 Both were shown with the planner alone, not on virtual machines. A run identity in the nodes' files would fix both, and changes their formats.
 

@@ -1,4 +1,7 @@
-# `diagnose` omits a restart during a run if a recovery loses its registration (open)
+# `diagnose` omits a restart during a run if a recovery loses its registration
+
+**Closed in 0.4.0:** the process [repeats that it has restarted](../diagnosis-records.md).
+Tested by `test_restart_during_a_run_is_diagnosed_after_its_registration_is_lost`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model. It is a regression of
 [bug-recovery-names-healthy-receivers.md](recovery-names-healthy-receivers.md), which states it as a limit.

@@ -15,7 +15,7 @@ these still take longer, because new frames go first; the senders keep their pie
 
 **Open, and no fix is possible.** A link that new frames fill cannot also carry the backups in time. Preferring the backups
 would drop new frames to copy ones that the senders still hold.
-`KnownIssueBackupsAreLateIfTheSendersHaveNoSpareBandwidth` is an expected failure, and shows that no piece is released meanwhile.
+`SendersWithoutSpareBandwidthKeepTheirPiecesUntilTheLateBackups` shows that no piece is released meanwhile.
 
 **Test.** `copy_policy_test.cpp`: `FramesOfAWholeRackHaveABackupWithinTenSeconds` and
 `SendersWithAQueueGetNoMoreBackupsThanTheLimit`.

@@ -15,7 +15,7 @@ owner, the next one could inherit counts at their limit. The simulator's checker
 
 The checker again requires that a receiver's own exits justify a return as exhausted, and a failure. That is stricter than the product, in which
 exits below the limit still add up across queued moves. That fails 5 of 100,000 seeds; the two that were traced had such a move.
-`test_moved_frame_is_exhausted_only_by_its_new_owner` is the expected failure.
+Since [serialized redeliveries](../redelivery.md), that is the documented rule of both: `ExitsAddUpAcrossMoves`.
 
 **Cost.** A corrupt frame ends up to `max_delivery_count` more workers for each retirement or stalled fetch, or four times as many if the receiver
 exits with them. No format changes.

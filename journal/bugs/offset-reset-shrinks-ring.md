@@ -22,6 +22,6 @@ also showed drops of a real small ring, whose size the first fix forgot at each 
 in the ids, and for ever if it always wraps after its longest pause. A delayed frame can then cause an overflow, which drops a few frames.
 
 **Open, and no fix is possible:** A running readout that returns early without any of these signs publishes exactly what a
-small ring does (`KnownIssueReturnAfterAShorterPauseIsTakenForAWrap`).
+small ring does.
 
 **Tests:** `RingMonitorAtOffsetZero` in `ring_monitor_test.cpp`, and `SenderKnowsTheFirstPieceOfARestartedProducer`.

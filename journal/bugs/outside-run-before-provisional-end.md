@@ -13,4 +13,4 @@ id too, the frame is the run's, and `missing_piece` is right. If their readouts 
 it is not, and `outside_run` is right. The sender's inputs are equal until then, which may be never, and the piece's outcome is due 2 s
 after its publication. Keeping the piece would also block the readout's ring. Both answers tell the readout that no frame was saved.
 
-**Test**, expected to fail: `KnownIssuePieceThatTheEndLaterCoversIsReportedOutsideTheRun`.
+**Test:** No expected failure can exist, because the right and the wrong case have the same input.

@@ -16,6 +16,6 @@ its connection to the sender or a frame has timed out for it.
 
 **Open:** Another tester, a model, limited one sender's link to 70% of its load. That sender also had a `broken_path` finding in 3 of
 3 runs: its first retries came over 3 s before the first drop, and receivers replaced its connections. The ledger has the same records
-for a link that is cut at intervals. `KnownIssueOverloadedLinkThatLosesAConnectionIsAlsoABrokenPath` is an expected failure.
+for a link that is cut at intervals.
 
 **Superseded** by [drop attribution](../drop-attribution.md), which also replaced these tests.

@@ -1,5 +1,8 @@
 # With paced frames, a sender with a cut data link was excluded late or never
 
+**Closed in 0.4.0:** a [path test](../run-bounds.md#cut-senders) finds the other cut senders.
+Tested by `PathTestFindsTheCutSendersThatAreNeverOverdueFirst`. What follows is the earlier state.
+
 Found by an independent tester, a model, with frames that take 0.3 s on the wire.
 
 **Cause.** An attempt stalls when one piece is overdue, and can be revoked while the other pieces are still being paced. The
@@ -26,7 +29,7 @@ went after 4.1 to 7.2 s. `CutSendersOfPacedFramesAreExcludedTogether` shows it, 
 
 **Open.** A sender's time begins only when it has been the first overdue one of two attempts, so six cut senders of 32 took 8 to 13 s.
 An earlier start would count the time of a healthy sender whose turn has not come. The receivers' own tests of their connections take
-1 to 3 s, and reach few senders. `KnownIssueCutSenderThatIsNeverOverdueFirstIsExcludedLate` is expected to fail.
+1 to 3 s, and reach few senders.
 
 **Drops.** Until the exclusion, 36 to 73% of the tester's drops named all senders: a frame without an attempt named the
 senders whose pieces are missing most often, and paced pieces count as missing too. It now names the

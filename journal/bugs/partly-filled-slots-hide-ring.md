@@ -16,4 +16,4 @@ processes, such a pool with pages that are 25% full keeps its saved frame, and i
 outliers also ignores the offsets that distinguish equidistant pools from slots. A lost frame is worse than a drop, so the readout
 would have to declare its ring.
 
-**Tests:** `KnownIssuePartlyFilledPagesOfAPieceDoNotCount`, `KnownIssueOneUnalignedPieceHidesTheSlotSize` (expected failures).
+**Tests:** Two expected failures.

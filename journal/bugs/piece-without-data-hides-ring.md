@@ -16,5 +16,5 @@ for segments that were already shared still hides the wraps of a [FIFO pool](fif
 pieces. On real processes both pools keep their saved frame, and a lost frame is worse than a drop. The round-robin part was not
 attempted.
 
-**Tests:** `test_nearly_full_ring_with_header_only_pieces_releases_a_delayed_frame`, `KnownIssueEmptyPieceHidesRoundRobinRings`
+**Tests:** `test_nearly_full_ring_with_header_only_pieces_releases_a_delayed_frame`, and a unit test
 (expected failures).

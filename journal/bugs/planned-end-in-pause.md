@@ -19,4 +19,5 @@ supplies the missing fact, and `tfb run stop` ends the run too. The changelog ha
 A second review, by a model, looked for an end that can be undone, like a provisional one. The next `run start` makes that final,
 and `--wait` must not return before the frames have their outcomes, so it fails the second history too.
 
-**Test.** `test_planned_end_whose_last_ids_no_readout_publishes_is_reached` is expected to fail.
+**Test.** `test_planned_end_waits_until_the_operator_says_that_the_readouts_have_ended` fixes the choice. A readout that calls `finish_run`
+supplies the fact too: `test_planned_end_is_reached_once_most_readouts_have_finished`.

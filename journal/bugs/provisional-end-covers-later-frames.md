@@ -1,5 +1,8 @@
 # A provisional end covered the frames after the stop, and an open start had none
 
+**Closed in 0.4.0:** a sender stores the time of its expired pieces; see [the run bounds](../run-bounds.md).
+Tested by `ExpiredPiecesKeepTheirTimeAcrossARestartButNotAReboot`. What follows is the earlier state.
+
 **Found by:** an independent tester, a model; the open start by a reviewer, a model.
 
 **How it showed:** The run was stopped while its senders were down. Their readouts still saw an active run and went on. When the
@@ -24,7 +27,6 @@ Frames whose time no node has count as before the stop, so that none is hidden. 
 expired before it restarted, the overflows beyond `max_piece_count`, the pieces from before a reboot, and those before a restart of
 every replica. The monotonic clocks do not survive a reboot, and wall clocks may differ by any amount, so the last two cannot be
 ordered. The first two would need times in `sender.state` and in the overflow ranges, which was not attempted.
-`KnownIssueRestartedSenderReportsExpiredPiecesAfterTheStop` is expected to fail.
 
 **Cost:** One byte per batch, up to 128 KiB per sender, and fields in `ProvisionalRun` and `ConfirmRunEnd`. The report of a run without
 frames that is stopped without its senders is no longer final at once. A stopped run's `first_frame_id` can move up with its end.

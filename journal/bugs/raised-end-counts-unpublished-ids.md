@@ -1,4 +1,7 @@
-# A raised end counts ids that no readout has published (open)
+# A raised end counts ids that no readout has published
+
+**Closed in 0.4.0:** a [late frame](../copy-claims.md) raises no end.
+Tested by `LateFrameChangesNeitherTheEndOfAStoppedRunNorTheIdsBelowIt`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model. Release 0.2.0 was not run.
 
@@ -16,5 +19,3 @@ that was never settled stays 0, and the gap has no limit.
 - Moving the start, not tried. The state does not record that the start of a stopped run was open, unless its end is provisional.
   `RunEndChanged` has no start, and a further late receiver would have to lower it again. This changes stored formats, and does
   not cover strays.
-
-**Test:** `OrphanedBackupsTest.KnownIssueRaisedEndCountsUnpublishedIdsAsUnknown`, an expected failure.

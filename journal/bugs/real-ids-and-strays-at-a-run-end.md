@@ -1,4 +1,7 @@
-# Open: real ids and strays are confused at the end of a run
+# Real ids and strays are confused at the end of a run (partly open)
+
+**Partly open:** [the run bounds](../run-bounds.md) fixed the rows that are marked as new. A single far frame still equals a stray, and nothing marks an inferred bound.
+Tested by `NonAdjacentFramesAfterAJumpAreInTheRun` and `test_isolated_frame_is_delivered_and_reported_outside_the_run`. What follows is the earlier state.
 
 Found by a sweep of 72,000 simulator seeds from 12,000,001. Each failure below was traced. All come from the histories that
 [cannot be told apart](stray-sets-boundary.md), so neither the source nor these checks changed.
@@ -9,10 +12,10 @@ Found by a sweep of 72,000 simulator seeds from 12,000,001. Each failure below w
 | 12,024,114, 12,039,994, 12,046,213 | The same with a restart. The next run inherits the frame. | The same, for a stop |
 | 12,011,353 | A restart follows the only frame of a run with an open start. The next run inherits it. | `test_start_settles_after_a_single_frame` |
 | 12,008,635, 12,030,915 | A jump follows the first frame | `test_run_starts_at_a_saved_frame_before_a_jump` |
-| 12,014,955, 12,070,313 | A drop beyond a boundary [is void](outcomes-in-two-runs.md). In the first, a stray piece is dropped in an outage, and the real frame with its id is saved in the next run: that readout gets both outcomes, one for each piece. | `KnownIssueIdThatOnlyTheExcludedReadoutHadReachedIsDecidedTwice` |
-| 12,006,674 | **New:** three saved frames after a jump are not adjacent, so each counts as a stray. That holds for up to 15. | `KnownIssueNonAdjacentFramesAfterAJumpAreOutsideTheRun` |
-| 12,061,103 | **New:** the frame after the jump is still in transfer at the stop. It is dropped beyond the end as `missing_piece` without a sender, so it is not delivered. | `KnownIssueStopDropsAFrameInTransferAfterAJump` |
-| 12,052,134 | **New:** a saved stray lies less than 0.3 s of frames above the last frame, so it counts as real. `--last-frame-id` below it is refused, and the simulated operator repeats the request forever. | `KnownIssueSavedStrayJustAboveTheLastFramePreventsAStopThere` |
+| 12,014,955, 12,070,313 | A drop beyond a boundary [is void](outcomes-in-two-runs.md). In the first, a stray piece is dropped in an outage, and the real frame with its id is saved in the next run: that readout gets both outcomes, one for each piece. | A unit test |
+| 12,006,674 | **New:** three saved frames after a jump are not adjacent, so each counts as a stray. That holds for up to 15. | A unit test |
+| 12,061,103 | **New:** the frame after the jump is still in transfer at the stop. It is dropped beyond the end as `missing_piece` without a sender, so it is not delivered. | A unit test |
+| 12,052,134 | **New:** a saved stray lies less than 0.3 s of frames above the last frame, so it counts as real. `--last-frame-id` below it is refused, and the simulated operator repeats the request forever. | A unit test |
 
 With the failed check removed for an experiment, the five seeds with an inherited frame and 12,014,955 passed every other check to
 their end.

@@ -1,4 +1,7 @@
-# `diagnose` omitted a receiver that crashed during an outage of the schedulers (partly fixed)
+# `diagnose` omitted a receiver that crashed during an outage of the schedulers
+
+**Closed in 0.4.0:** [records replace the guesses of `diagnose`](../diagnosis-records.md).
+Tested by `test_repeated_outages_do_not_hide_an_absent_receiver`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model. A regression of the second fix in [bug-reconnecting-receivers-diagnosed.md](reconnecting-receivers-diagnosed.md).
 

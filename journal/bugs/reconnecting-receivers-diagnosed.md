@@ -1,5 +1,8 @@
 # `diagnose` named healthy receivers after an outage of the schedulers
 
+**Closed in 0.4.0:** [records replace the guesses of `diagnose`](../diagnosis-records.md).
+Tested by `ARetryAfterAnOutageCountsForAReceiverThatHasMeasuredAPause`. What follows is the earlier state.
+
 **Found by:** A fixer, a model, from an unverified lead.
 
 **How it showed:** After all schedulers were isolated for 2 s, all 12 receivers were `receiver_silent`. After 7 s, one was `receiver_down`.
@@ -28,4 +31,3 @@ The records of a leader of 0.2.0 still name the receivers.
 **Tests:** `condition_observer_test.cpp`, which has the conditions that `ReceiversThatReconnectAfterASchedulerOutageAreNotAtFault` had;
 `RetriesAfterASchedulerOutageWithoutDropsCountForTheElection`, `ASchedulerOutageDoesNotHideALaterPauseOfAReceiver`,
 `ARetryAfterAnOutageCountsForAReceiverThatHasSavedANewFrame`, `ReplacedConnectionThatTimesOutAfterAnOutageIsNoExit` and `test_outage_diagnosis.py`.
-Expected failure: `KnownIssueShortPauseBeforeTheFirstSaveAfterAnOutageIsHidden`.

@@ -17,7 +17,7 @@ before its other records. `diagnose` counts that registration as no restart, and
 **Failed attempt:** Commit c251b13 changed no format. It took a receiver's first registration within 4 s of `decisions_lost` for a repeat, if
 the run's start was restored. A tester broke that both ways: it [hid a real restart](recovery-hides-receiver-restart.md), and named healthy receivers
 [after an archive](archive-after-recovery-names-healthy-receivers.md) or [with late senders](recovery-with-late-senders-names-healthy-receivers.md).
-It had also inverted the expectation of `KnownIssueRegistrationAfterARecoveryCountsAsAReceiverRestart`.
+It had also inverted the expectation of the expected failure.
 
 **Rejected:**
 

@@ -15,5 +15,3 @@ again. In the other, 5 was sent and then retried, 6 was released, and the sender
 without a result, 6 as the highest released frame in `sender.state`, and both frames saved in the log. The descriptor of a
 first piece 5 would differ, but the repeat reuses it. Reporting `duplicate_piece` would be wrong for the second history, which
 needs no mistake of the readout.
-
-**Tests:** `KnownIssueUnreadPieceOfVersion1CountsAsSent` is an expected failure.

@@ -61,6 +61,6 @@ All remaining ones begin in `exceeds_link_rates`, and were not traced further.
 
 **Tests:** `ReplicaStallTest.StallInASenderOverloadKeepsGoodputAndNamesNoReceiver` has the four seeds that showed both symptoms.
 `ReportsThatWaitForAStalledLeaderShowNoQueueOnTheReceiverLinks` has the next nine, among them the two of the former expected failure.
-`KnownIssueStallInASenderOverloadNamesReceivers` is a deterministic expected failure with the stall at second 2. The senders share one uplink.
+`StallEarlyInASenderOverloadNamesNoHealthyNode` replaces a deterministic expected failure with the stall at second 2. The senders share one uplink.
 
 **Superseded** by [drop attribution](../drop-attribution.md), which also replaced these tests.

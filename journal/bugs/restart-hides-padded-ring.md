@@ -16,5 +16,5 @@ Neither of the tester's cases dropped a frame then. But a [FIFO pool](fifo-pool-
 the region, had its saved frame released 751 pieces later despite a restart of the sender. The present code keeps that frame, and
 a lost frame is worse than a drop. The protection is accidental: without the restart, the present code releases it too.
 
-**Tests:** `KnownIssueUnseenPaddedPiecesDoNotCountAfterASenderRestart`, `KnownIssueSkippedSlotsDoNotCountAfterAReadoutRestart`
+**Tests:** Two unit tests
 (expected failures).

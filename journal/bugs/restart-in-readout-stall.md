@@ -1,4 +1,4 @@
-# A restart while most readouts stalled put its boundary in the past
+# A restart while most readouts stalled put its boundary in the past (partly open)
 
 Found by an independent tester, a model. With 3 of 5 readouts paused for 0.6 s, `run restart --include` dropped 8 frames.
 
@@ -6,6 +6,7 @@ Found by an independent tester, a model. With 3 of 5 readouts paused for 0.6 s, 
 
 **Fix.** A restart that excludes nobody waits until the others resume, or have stalled for 1.7 s.
 
-**Open.** It does not wait if it also excludes a sender, or if all readouts stall, which looks like a pause of the detector.
+**Open.** It does not wait if it also excludes a sender; no test shows that. A stall of all readouts is covered since:
+`InclusionBeginsAboveTheFramesOfAStallOfAllReadouts`.
 
 **Test.** `CommandEvidenceTest.RestartWaitsWhileMostReadoutsStall`.

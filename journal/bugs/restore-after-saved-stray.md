@@ -23,7 +23,7 @@ whose repeats then got `saved`. That remains only while a single frame has been 
 no help after adjacent or 16 saved strays, for a copy that 0.2.0 wrote, or for the few descriptor counts that leave no padding.
 
 **Open:** The spacing of the keys is only a guess at whether a gap is that of strays or of a restore. A mark of the restore in the list would decide it,
-but a sender cannot see a restore that includes `sender.state`. `KnownIssueStraysAndTheGapOfARestoreAreConfused` is an expected failure.
+but a sender cannot see a restore that includes `sender.state`.
 
 **Tests:** `test_sent_pieces_of_a_restored_buffer_are_no_duplicates` with a stray, `OnlySingleReleasedIdsAboveAPieceAreStrays`, and
 `BufferKeepsTheHighestReleasedKeysOfSavedPieces`.

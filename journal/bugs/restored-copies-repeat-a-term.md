@@ -1,5 +1,8 @@
 # Replicas restored from copies repeated the positions of the lost history
 
+**Closed in 0.4.0:** [epochs](../history-summaries.md) replace the order by positions and clocks.
+Tested by `LogThatReachesTheSamePositionInTheSameTermLacksTheLostPoint`. What follows is the earlier state.
+
 **Found by:** An independent tester, a model.
 
 **How it showed:** The replicas were copied, recovered in term 35 and saved frames. Restored from those copies, they
@@ -17,5 +20,4 @@ and file name would be exact, but changes all those formats.
 
 **Cost:** One field in the first entry of a term.
 
-**Tests:** `test_late_owner_keeps_its_frame_although_the_log_has_repeated_its_term` and `PositionOffsetTest`, whose
-`KnownIssueLogWithALowerOffsetReachesTheLostPositions` is an expected failure.
+**Tests:** `test_late_owner_keeps_its_frame_although_the_log_has_repeated_its_term` and `PositionOffsetTest`.

@@ -1,5 +1,8 @@
 # A restored run gets the previous sender list
 
+**Closed in 0.4.0:** see [history summaries](../history-summaries.md).
+Tested by `test_restored_run_keeps_its_senders_if_the_list_has_changed_twice`. What follows is the earlier state.
+
 **Found by:** an independent tester, a model. Release 0.2.0 behaves the same.
 
 **How it showed:** The senders were reordered, a run followed and stopped, and the senders restarted once more. After a forced recovery from a copy

@@ -1,4 +1,7 @@
-# The last run before a reordering is restored with the wrong senders (open)
+# The last run before a reordering is restored with the wrong senders
+
+**Closed in 0.4.0:** [history summaries](../history-summaries.md) replace the replay of the journals.
+Tested by `test_run_before_a_reordering_keeps_its_senders_and_its_frame`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model. It also occurs without [the fix for absent senders](absent-sender-journal-gives-old-list.md).
 

@@ -9,4 +9,4 @@ ended `failed`. `acquire_frame` and `for` loops gave none.
 
 **Fix:** Not attempted. The library has returned by then, so it sees only a worker that has dropped its frame.
 
-**Tests:** `test_interruption_after_the_builtin_next_counts_as_no_delivery` is an expected failure.
+**Tests:** `test_interruption_after_the_builtin_next_causes_a_marked_redelivery` shows the present behaviour. There is no expected failure.

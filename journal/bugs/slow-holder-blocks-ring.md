@@ -29,4 +29,4 @@ receiver, the slow holder starts again from the first byte.
 the leader cannot tell a slow holder from a slow sender, whose link further attempts would overload.
 
 **Test:** `SlowSecondBackupIsReplacedAndDelaysNoRelease`, `SendersWaitForASlowFirstBackupAndANearlyCompleteSecond` and
-`test_holder_with_a_slow_link_does_not_block_the_ring`. `KnownIssueTwoSlowHoldersDelayTheFirstBackup` is an expected failure.
+`test_holder_with_a_slow_link_does_not_block_the_ring`.

@@ -1,4 +1,7 @@
-# One sender with tiny pieces hides overloaded receiver links (open)
+# One sender with tiny pieces hides overloaded receiver links
+
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md).
+Tested by `SenderWithTinyPiecesDoesNotHideTheOverloadedLinks`. What follows is the earlier state.
 
 **Found by:** An independent tester, a model.
 
@@ -13,7 +16,7 @@ In five runs of each build, the drops that named only some senders fell from 43,
 another tester, a model, overloaded the links of the senders with large pieces instead, and every drop then named a healthy
 node, in 7 of 7 runs. The reports are the same in both cases, so the change was undone.
 
-**Tests:** `KnownIssueSenderWithTinyPiecesHidesTheOverloadedLinks` and `KnownIssueMajorityWithTinyPiecesHidesTheOverloadedLinks` are
+**Tests:** Two unit tests were
 expected failures. `OnlySenderWithLargePiecesIsNamedIfItIsLate` covers the other case.
 
 **Superseded** by [drop attribution](../drop-attribution.md), which also replaced these tests.

@@ -11,7 +11,7 @@ Before the fix, paused holders delivered all four, restarted ones none, and no w
 
 **Cause:** Once `recovered_copy_token` is set, `select_copy_token` accepts any `stored_copy_token`, at any later time, even if the other receivers
 agreed on another. `RestoreBackup` trusts every file that a holder reports. A run that is restored from a checkpoint has no start position
-that would exclude the file, as in `KnownIssueLateFrameEntersARestoredRunWithTheSameId`.
+that would exclude the file, as for [a late frame](late-frame-enters-restored-run.md).
 
 **A fix that was undone (bf40320):** A forced recovery adopted the token of a majority of the present receivers' journals, and ignored all other
 stored ones. Another independent tester, a model, showed that this replaces valid tokens: after two recoveries from empty logs, or with a tie,

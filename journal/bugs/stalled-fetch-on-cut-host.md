@@ -1,4 +1,4 @@
-# A stalled fetch moved only to receivers of the same cut host
+# A stalled fetch moved only to receivers of the same cut host (partly open)
 
 **Symptom.** An independent tester, a model, found it. A host with five receivers returned without its
 data link. One of them owned a frame with two backups elsewhere, which still waited after 150 s.

@@ -1,4 +1,7 @@
-# A late receiver that subscribes without a leader reserves no run id (partly fixed)
+# A late receiver that subscribes without a leader reserves no run id
+
+**Closed in 0.4.0:** see [claims and verdicts](../copy-claims.md).
+Tested by `ReleasedFrameOfALostRunIsRecordedAndReservesTheRunId`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model.
 
@@ -19,4 +22,4 @@ That alone failed when all replicas restarted: a follower's view orphaned the fr
 frame cannot be attributed safely to a run whose id was reused; this was not attempted. By the code, the id is not reserved either
 if a worker releases the frame before the receiver reaches a leader.
 
-**Test:** `SubscriptionBeforeAnElectionReservesItsLostRunId`, `KnownIssueOrphanedFrameDoesNotRaiseAPresumedEnd` (expected failure).
+**Test:** `SubscriptionBeforeAnElectionReservesItsLostRunId`, and an expected failure.

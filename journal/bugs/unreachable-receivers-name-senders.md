@@ -1,4 +1,7 @@
-# With full and unreachable receivers, drops name healthy senders (open)
+# With full and unreachable receivers, drops name healthy senders
+
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md).
+Tested by `DropsOfFullAndUnreachableReceiversNameNoSender`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model. Release 0.2.0 has it too.
 
@@ -12,7 +15,7 @@ receiver named none. That suggests `AttemptMonitor::find_silent_receiver`, which
 
 **Fix:** Not attempted.
 
-**Test:** `drop_attribution_test.cpp`: `KnownIssueFullAndUnreachableReceiversMakeDropsNameSenders`, a strict expected failure. It shows
+**Test:** `drop_attribution_test.cpp` had a strict expected failure. It shows
 the same symptom; that its cause is the cluster's is not proven.
 
 **Superseded** by [drop attribution](../drop-attribution.md), which also replaced these tests.

@@ -1,4 +1,7 @@
-# A frame is deleted if a recovery loses a save that its receiver never received (open)
+# A frame is deleted if a recovery loses a save that its receiver never received
+
+**Closed in 0.4.0:** the receiver [claims](../copy-claims.md) the frame. It is delivered if a node knows of the save, and otherwise written to a file.
+Tested by `FrameWhoseSaveNeverArrivedSurvivesARestartAndIsDeliveredOnceListed` and `SlotBecomesAFileIfNoNodeKnowsOfASave`. What follows is the earlier state.
 
 **Found by:** an independent tester, a model, in seeded random restores and forced recoveries.
 
@@ -19,5 +22,3 @@ then lost the frame in 3 of 3 runs. Without the cut, it was delivered in 3 of 3.
 |---|---|
 | Treat complete, unsaved frames as orphaned | Workers get frames that were never saved, and that the recovered log may drop or save elsewhere. |
 | Quarantine them | Recoveries write files of frames that are not lost. Each such slot blocks a new attempt with its key until the file is written. |
-
-**Test:** `copies_test.cpp`: `KnownIssueFrameIsDeletedIfItsLostSaveNeverReachedTheReceiver`, a strict expected failure.

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import pytest
 from interruptions import SignalError, call_with_interrupted_instruction, repeat_with_interruptions
+from known_issues import KnownIssueError
 
 import tfb
 
@@ -387,3 +388,33 @@ def test_record_syncs_its_frames_after_an_error(tmp_path, directory, start_repla
     (directory / "frames.buffer").unlink()
     assert finish_command(recorder)[0] == 1
     assert f"<{path}>" in trace.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a receiver sees only its own loss")
+def test_healthy_frame_does_not_fail_with_a_frame_of_another_receiver(tmp_path, start_process):
+    script = """
+import os, sys, tfb
+consumers = [tfb.FrameConsumer(directory) for directory in sys.argv[1:]]
+while True:
+    healthy_frame, corrupt_frame = [consumer.acquire_frame(30) for consumer in consumers]
+    if corrupt_frame:
+        os._exit(1)
+    if healthy_frame:
+        healthy_frame.release_frame()
+"""
+    directories = [tmp_path / "healthy", tmp_path / "corrupt"]
+    command = (TFB, "replay", SAMPLE, "--frame-count", 1, "--json", "--data-directory")
+    replay, _ = [start_process(*command, directory) for directory in directories]
+    deadline_s = time.monotonic() + TIMEOUT_S
+    worker = None
+    while replay.poll() is None:
+        assert time.monotonic() < deadline_s
+        if worker is None or worker.poll() is not None:
+            worker = start_process(sys.executable, "-c", script, *directories)
+        time.sleep(0.01)
+
+    _, report = finish_command(replay)
+    counts = (report["released_frame_count"], report["failed_frame_count"])
+    if counts == (0, 1):
+        raise KnownIssueError("the healthy frame has failed")
+    assert counts == (1, 0)
