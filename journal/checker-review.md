@@ -40,6 +40,7 @@ The checker still does not require the second receiver or the 30 s of a failure,
 | A lost frame's slot is possibly in use until its release | Sound: the log reserves it that long. |
 | A node that has logged `cpu_wait` may be named | **Weaker in its first form.** A logged stall of 20 ms made a drop correct that names the sender as `unreachable`; this was planted. It should excuse only `cpu`. The log line and the drop also come from one report, so neither checks the other. |
 | The simulator's `cpu` needs a pause, and `link` another fault | Stricter. |
+| The firewall test at 200 Hz, in `2bc67ac1` | Its assertion is stricter, but the bug showed at 40 Hz, so that rate should run too. |
 | The burst bound allows a stalling receiver the frames of one stall | Sound, because P5's rule is unchanged. |
 
 ## Earlier leads
