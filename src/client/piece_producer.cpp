@@ -121,8 +121,7 @@ class PieceProducer::Implementation {
     owner.check_is_current("publish");
     const UpdateGuard guard(*layout.producer);
     check_files_if_asked();
-    SharedLastFrame& last = layout.producer->last_frame;
-    if (id.run_id == last.run_id.load() && id.frame_id > last.frame_id.load()) last.run_id.store(0);
+    layout.producer->last_frame.record_piece({id.run_id, id.frame_id});
     return table.publish_descriptor(id, kind, segments, checksum);
   }
 
@@ -262,11 +261,9 @@ void PieceProducer::finish_run(std::uint64_t run_id, std::uint64_t last_frame_id
   if (run_id == 0) throw std::invalid_argument("run_id=0 is out of range: expected at least 1");
   check_frame_id("last_frame_id", last_frame_id);
   state.owner.check_is_current("finish_run");
+  const UpdateGuard guard(*state.layout.producer);
   state.check_files_if_asked();
-  SharedLastFrame& last = state.layout.producer->last_frame;
-  last.run_id.store(run_id);
-  last.frame_id.store(last_frame_id);
-  last.checksum.store(compute_field_checksum(run_id, last_frame_id));
+  state.layout.producer->last_frame.store_declaration({{run_id, last_frame_id}});
 }
 
 std::optional<PieceEvent> PieceProducer::poll_event() {

@@ -412,7 +412,6 @@ void Sender::add_piece(const PublishedPiece& piece, TimePoint now) {
   if (!piece.is_recovered)
     implementation_->publication_rate_.add_amount(static_cast<double>(piece.size_bytes), {},
                                                   piece.publish_time);
-  implementation_->end_declaration_.record_piece(piece.key, implementation_->table_.get_catalog());
   if (!is_superseded()) implementation_->table_.add_piece(piece, now);
 }
 
@@ -420,8 +419,8 @@ void Sender::add_overflow_range(RunId run_id, FrameRange range) {
   if (!is_superseded()) implementation_->table_.add_overflow_range(run_id, range);
 }
 
-void Sender::set_last_frame(std::optional<FrameKey> key) {
-  implementation_->end_declaration_.set_last_frame(key);
+void Sender::set_last_frame(const std::optional<LastFrame>& last_frame) {
+  implementation_->end_declaration_.set_last_frame(last_frame);
 }
 
 void Sender::mark_piece_corrupt(FrameKey key) {

@@ -8,6 +8,7 @@
 #include "protocol/buffer_content.h"
 #include "protocol/discards.h"
 #include "protocol/history_summary.h"
+#include "protocol/last_frame.h"
 #include "protocol/queue_report.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
@@ -91,7 +92,7 @@ class Sender {
   // The readout could not publish these frames, and had no descriptor to say so.
   void add_overflow_range(RunId run_id, FrameRange range);
   // The readout's current declaration by PieceProducer::finish_run, if it has one.
-  void set_last_frame(std::optional<FrameKey> key);
+  void set_last_frame(const std::optional<LastFrame>& last_frame);
   // The bytes of this held piece have changed since their first read.
   void mark_piece_corrupt(FrameKey key);
   void set_replica_connected(ReplicaIndex replica, bool is_connected);

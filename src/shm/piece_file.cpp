@@ -87,6 +87,7 @@ void adopt_buffer(const MappedFile& file) {
          {"cause",
           "the file is a copy or from another boot, and has no payload checksum of these pieces"}});
   }
+  layout.producer->last_frame.withdraw_declaration();  // A withdrawal may have been lost.
   layout.clock->offset_ns.store(0);
   layout.sender->event_count.store(0);  // As in a new buffer: sender.state may be old too.
   const BootId boot_id = read_boot_id();
@@ -152,7 +153,7 @@ void prepare_replacement(const MappedFile& file, const BufferHeader& next) {
           file.get_path().string()));
     }
     check_content_fits(file, next);
-    if (!find_unpolled_releases(layout).empty()) {
+    if (!find_unpolled_releases(layout).empty() || layout.producer->last_frame.load_declaration()) {
       save_previous_buffer(file, list_table_ranges(file, layout));
     }
   } catch (...) {
@@ -237,7 +238,7 @@ void replace_unreadable_buffer(const std::filesystem::path& path, const BufferHe
   PieceLayout(file).sender->file_id.store(0);
 }
 
-// Each piece becomes an empty one with the same ids and result.
+// Each piece becomes an empty one with the same ids and result. The LastFrame stays too.
 void carry_over_events(const MappedFile& previous_file, const MappedFile& next_file) {
   check_content_fits(previous_file, get_buffer_header(next_file));
   const PieceLayout previous(previous_file);
@@ -256,6 +257,8 @@ void carry_over_events(const MappedFile& previous_file, const MappedFile& next_f
     next.write_result(count++, sequence, previous.read_result(index, previous_sequence).value());
   }
   next.producer->publish_count.store(count);
+  if (const auto last = previous.producer->last_frame.load_declaration())
+    next.producer->last_frame.store_declaration(*last);
 }
 
 void free_range(const MappedFile& file, const std::uint8_t* begin, const std::uint8_t* end) {

@@ -3,6 +3,7 @@
 
 #include "base/field_checksum.h"
 #include "protocol/ids.h"
+#include "protocol/last_frame.h"
 #include "shm/buffer_file.h"
 #include "tfb/piece_producer.h"
 
@@ -73,9 +74,41 @@ struct SharedOverflowRange {
   SharedWord run_id, first_frame_id, frame_count;  // frame_count grows in the last entry.
 };
 
-// Written by PieceProducer::finish_run. It counts only while its checksum is right.
+// The LastFrame of PieceProducer::finish_run. It counts only while its checksum is right, so an
+// interrupted write withdraws it.
 struct SharedLastFrame {
-  SharedWord run_id, frame_id, checksum;
+  std::optional<LastFrame> load_declaration() const {
+    const LastFrame last{{run_id.load(), frame_id.load()}, later_run_id.load()};
+    const bool is_valid = last.key.run_id != 0 && checksum.load() == compute_checksum(last);
+    return is_valid ? std::optional(last) : std::nullopt;
+  }
+  void store_declaration(const LastFrame& last) {
+    run_id.store(last.key.run_id);
+    frame_id.store(last.key.frame_id);
+    later_run_id.store(last.later_run_id);
+    checksum.store(compute_checksum(last));
+  }
+  void withdraw_declaration() { run_id.store(0); }
+
+  // Call it before each publication. Only one later run id has space, so a second one withdraws the
+  // declaration: a planned end then waits, and drops no frame.
+  void record_piece(FrameKey stamped) {
+    if (run_id.load() == 0 || stamped.frame_id <= frame_id.load() ||
+        stamped.run_id == later_run_id.load()) {
+      return;
+    }
+    const std::optional<LastFrame> last = load_declaration();
+    if (!last || last->later_run_id != 0 || stamped.run_id == last->key.run_id)
+      return withdraw_declaration();
+    store_declaration({last->key, stamped.run_id});
+  }
+
+  // Release 0.4.0 has the same checksum, and leaves later_run_id at 0.
+  static std::uint64_t compute_checksum(const LastFrame& last) {
+    return compute_field_checksum(last.key.run_id, last.key.frame_id) ^ last.later_run_id;
+  }
+
+  SharedWord run_id, frame_id, checksum, later_run_id;
 };
 
 struct ProducerState {

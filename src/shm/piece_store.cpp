@@ -158,12 +158,8 @@ class PieceStore::Implementation {
     return std::nullopt;
   }
 
-  std::optional<FrameKey> find_last_frame() const {
-    const SharedLastFrame& shared = layout_.producer->last_frame;
-    const FrameKey key{shared.run_id.load(), shared.frame_id.load()};
-    const bool is_valid = key.run_id != 0 && shared.checksum.load() ==
-                                                 compute_field_checksum(key.run_id, key.frame_id);
-    return is_valid ? std::optional(key) : std::nullopt;
+  std::optional<LastFrame> find_last_frame() const {
+    return layout_.producer->last_frame.load_declaration();
   }
 
   std::optional<OverflowRange> poll_overflow_range() {
@@ -492,7 +488,7 @@ PieceStore::~PieceStore() = default;
 std::optional<PublishedPiece> PieceStore::poll_piece(TimePoint now) {
   return implementation_->poll_piece(now);
 }
-std::optional<FrameKey> PieceStore::find_last_frame() const {
+std::optional<LastFrame> PieceStore::find_last_frame() const {
   return implementation_->find_last_frame();
 }
 

@@ -9,6 +9,7 @@
 #include "base/checksum_record.h"
 #include "base/mapped_file.h"
 #include "protocol/buffer_content.h"
+#include "protocol/last_frame.h"
 #include "protocol/registration.h"
 #include "tfb/outcome.h"
 
@@ -43,7 +44,7 @@ class PieceStore {
   // For Sender::add_overflow_range. Call it after poll_piece has returned nullopt.
   std::optional<OverflowRange> poll_overflow_range();
   // For Sender::set_last_frame.
-  std::optional<FrameKey> find_last_frame() const;
+  std::optional<LastFrame> find_last_frame() const;
 
   // The payload, without empty segments. The result stays valid, and any thread may read it, until
   // release_piece.

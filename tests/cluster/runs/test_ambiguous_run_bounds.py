@@ -114,6 +114,25 @@ def test_planned_end_is_reached_once_most_readouts_have_finished(operator_cluste
     assert (get_bounds(report), report["saved"], report["dropped"]) == ((0, 20), 10, 10)
 
 
+def test_withdrawn_declaration_does_not_return_after_the_senders_restart(
+    operator_cluster, producers
+):
+    save_frames(producers, range(5))
+    operator_cluster.run_json("run", "restart", "--run-id", 2)
+    save_frames(producers, range(5, 10))
+    for producer in producers:
+        producer.finish_run(1, 9)
+        producer.publish_piece(2, 10, [])
+    wait_for_outcome(producers[0], 10, "saved")
+    operator_cluster.run_json("run", "stop", "--last-frame-id", 19)
+    for name in SENDERS:
+        operator_cluster.kill_node(name)
+        operator_cluster.start_node(name)
+    command = ["run", "stop", "--last-frame-id", 19, "--wait", "--timeout", 4]
+    assert operator_cluster.run_command(*command).returncode == 3
+    assert operator_cluster.get_status()["frames"]["dropped"] == 0
+
+
 def test_finish_run_rejects_ids_out_of_range(producers):
     with pytest.raises(ValueError, match="run_id=0 is out of range"):
         producers[0].finish_run(0, 9)

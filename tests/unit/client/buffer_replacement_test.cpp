@@ -84,6 +84,36 @@ TEST_F(PieceReplacementTest, EachUnpolledEventArrivesOnceAfterAFailedAndASuccess
   EXPECT_EQ(store->get_invalid_descriptor_count(), 0);
 }
 
+TEST_F(PieceReplacementTest, LastFrameSurvivesAResize) {
+  producer->finish_run(1, 99);
+  resize_buffer(2 * kRegionBytes);
+  EXPECT_EQ(store->find_last_frame().value().key, (FrameKey{1, 99}));
+}
+
+TEST_F(PieceReplacementTest, RunIdOfAPieceAfterTheLastFrameSurvivesARestartAndAResize) {
+  producer->finish_run(1, 99);
+  ASSERT_EQ(producer->skip_frame({2, 99}), PublishResult::kQueued);
+  EXPECT_EQ(store->find_last_frame().value().later_run_id, 0);
+  for (const FrameId frame_id : {100, 101})
+    ASSERT_EQ(producer->skip_frame({2, frame_id}), PublishResult::kQueued);
+  for (const PublishedPiece& piece : poll_pieces()) finish_piece(piece);
+  EXPECT_EQ(store.emplace(options).find_last_frame().value().later_run_id, 2);
+  resize_buffer(2 * kRegionBytes);
+  EXPECT_EQ(store->find_last_frame().value().later_run_id, 2);
+
+  ASSERT_EQ(producer.emplace(directory.get_path()).skip_frame({3, 102}), PublishResult::kQueued);
+  EXPECT_FALSE(store->find_last_frame());
+  producer->finish_run(1, 99);
+  EXPECT_EQ(store->find_last_frame().value().later_run_id, 0);
+}
+
+TEST_F(PieceReplacementTest, UnsyncedBufferOfAnotherBootHasNoLastFrame) {
+  producer->finish_run(1, 99);
+  producer.reset();
+  move_buffer_to_other_boot();
+  EXPECT_FALSE(store.emplace(options).find_last_frame());
+}
+
 TEST_F(PieceReplacementTest, EachQueuedPieceIsReleasedOnceWhileResizesRaceWithTheProducer) {
   constexpr std::uint32_t kCount = 4096;  // The sender's scan takes long enough to be hit.
   resize_buffer(kRegionBytes, kCount);

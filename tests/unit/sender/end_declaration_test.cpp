@@ -10,8 +10,8 @@ class EndDeclarationTest : public testing::Test {
  protected:
   EndDeclarationTest() { catalog_.record_continuation({1}, latest_, false); }
 
-  std::optional<FrameId> declare_end(FrameKey key) {
-    declaration_.set_last_frame(key);
+  std::optional<FrameId> declare_end(FrameKey key, RunId later_run_id = 0) {
+    declaration_.set_last_frame(LastFrame{key, later_run_id});
     return declaration_.find_last_frame_id(latest_, catalog_);
   }
 
@@ -39,12 +39,9 @@ TEST_F(EndDeclarationTest, CountsWhileItsRunAwaitsLaterFramesBeforeTheBoundary) 
 }
 
 TEST_F(EndDeclarationTest, LaterPieceWithAnyRunIdOfTheSeriesWithdrawsIt) {
-  declare_end({1, 150});
-  declaration_.record_piece({2, 150}, catalog_);
-  declaration_.record_piece({3, 151}, catalog_);
-  EXPECT_EQ(declare_end({1, 150}), 150);
-  declaration_.record_piece({2, 151}, catalog_);
-  EXPECT_EQ(declare_end({1, 150}), std::nullopt);
+  EXPECT_EQ(declare_end({1, 150}, /*later_run_id=*/3), 150);
+  EXPECT_EQ(declare_end({1, 150}, /*later_run_id=*/2), std::nullopt);
+  EXPECT_EQ(declare_end({2, 150}, /*later_run_id=*/1), std::nullopt);
   EXPECT_EQ(declare_end({1, 151}), 151);
 }
 
