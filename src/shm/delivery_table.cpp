@@ -24,6 +24,10 @@ std::size_t take_test_count(TimePoint& scan_time) {
   return SIZE_MAX;
 }
 
+bool has_end_flag(const SlotHeader& slot) {
+  return slot.is_released() || slot.is_abandoned.load() != 0;
+}
+
 // A zombie has exited too, but only a pidfd shows that.
 bool has_process_exited(pid_t process_id) {
   const FileDescriptor descriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
@@ -145,11 +149,14 @@ bool DeliveryTable::close_offer(SlotIndex slot_index) {
 std::vector<SlotEvent> DeliveryTable::poll_events() {
   const std::size_t test_count = take_test_count(event_scan_time_);
   collect_acquisitions(test_count);
-  std::vector<SlotIndex> ended_slots;
   const bool tests_every_lock = held_slots_.size() <= test_count;
   scan_count_ += test_count == SIZE_MAX ? 1 : 0;
-  // An exit drops all locks of a process, and any other end of a delivery sets a flag.
-  std::set<std::uint64_t> live_workers;
+  // An exit or an exec drops all locks of a process, and any other end of a delivery sets a flag.
+  // The next program can have the same worker_identity, but its deliveries are newer.
+  const auto oldest_slots = tests_every_lock ? find_oldest_slots() : SlotsByWorker();
+  std::set<std::uint64_t> lost_workers;
+  std::vector<SlotIndex> ended_slots;
+  std::vector<SlotIndex> untested_slots;
   for (std::size_t position = 0; position < held_slots_.size(); ++position) {
     const SlotIndex index = held_slots_[position];
     const SlotHeader& slot = layout_.slots[index];
@@ -157,21 +164,44 @@ std::vector<SlotEvent> DeliveryTable::poll_events() {
       ended_slots.push_back(index);
       continue;
     }
-    const std::uint64_t identity = tests_every_lock ? slot.worker_identity.load() : 0;
-    const bool is_tested =
-        slot.is_abandoned.load() != 0 ||
-        (tests_every_lock && (is_rotated_in(position) || !live_workers.contains(identity)));
-    if (!is_tested || slot.load_delivery_count() < deliveries_[index].awaited_count) continue;
-    if (!is_locked_by_worker(index)) {
+    if (!tests_every_lock && slot.is_abandoned.load() == 0) continue;
+    if (slot.load_delivery_count() < deliveries_[index].awaited_count) continue;
+    const std::uint64_t identity = slot.worker_identity.load();
+    const auto oldest = oldest_slots.find(identity);
+    if (slot.is_abandoned.load() == 0 && oldest != oldest_slots.end() && oldest->second != index &&
+        !is_rotated_in(position)) {
+      untested_slots.push_back(index);
+    } else if (!is_locked_by_worker(index)) {
       ended_slots.push_back(index);
-    } else if (identity != 0) {
-      live_workers.insert(identity);
+      if (!has_end_flag(slot)) lost_workers.insert(identity);
     }
   }
+  for (const SlotIndex index : untested_slots) {
+    if (lost_workers.contains(layout_.slots[index].worker_identity.load()) &&
+        !is_locked_by_worker(index)) {
+      ended_slots.push_back(index);
+    }
+  }
+  std::ranges::sort(ended_slots);
   std::vector<SlotEvent> events;
   events.reserve(ended_slots.size());
   for (const SlotIndex index : ended_slots) events.push_back(end_delivery(index));
   return events;
+}
+
+DeliveryTable::SlotsByWorker DeliveryTable::find_oldest_slots() const {
+  SlotsByWorker oldest_slots;
+  for (const SlotIndex index : held_slots_) {
+    const SlotHeader& slot = layout_.slots[index];
+    const std::uint64_t identity = slot.worker_identity.load();
+    if (identity == 0 || has_end_flag(slot) ||
+        slot.load_delivery_count() < deliveries_[index].awaited_count) {
+      continue;
+    }
+    SlotIndex& oldest = oldest_slots.try_emplace(identity, index).first->second;
+    if (slot.offer_sequence.load() < layout_.slots[oldest].offer_sequence.load()) oldest = index;
+  }
+  return oldest_slots;
 }
 
 SlotEvent DeliveryTable::end_delivery(SlotIndex slot_index) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/worker_report.h"
 #include "shm/frame_layout.h"
 #include "shm/frame_store.h"
@@ -8,8 +10,8 @@ namespace tfb {
 
 // Follows a frame buffer's slots from their offer to the end of their delivery. A call reads the
 // headers of the held slots and of the oldest offers, and tests a bounded number of locks. Twice in
-// FrameStore::kWorkerCheckPeriod, it covers every offer, a lock of every worker process, and the
-// next kMaxRotatedCount other locks.
+// FrameStore::kWorkerCheckPeriod, it covers every offer, the oldest lock of every worker process,
+// and the next kMaxRotatedCount other locks. One lost lock has all locks of its process tested.
 class DeliveryTable {
  public:
   static constexpr std::size_t kMaxRotatedCount = 64;
@@ -37,12 +39,16 @@ class DeliveryTable {
     std::uint32_t process_id = 0;    // Of its worker, at the latest look-up.
   };
 
+  using SlotsByWorker = std::map<std::uint64_t, SlotIndex>;  // By worker_identity.
+
   void set_state(SlotIndex slot_index, State state);
   void append_offer(SlotIndex slot_index);
   // Marks the acquired slots as held, until it has passed `max_count` open offers, and lists those.
   std::vector<SlotIndex> collect_acquisitions(std::size_t max_count);
   // Whether the slot at `position` in held_slots_ has its turn in the current full scan.
   bool is_rotated_in(std::size_t position) const;
+  // The held slot with the oldest offer of each worker process, among those without an end flag.
+  SlotsByWorker find_oldest_slots() const;
   void update_process_ids();
   bool is_locked_by_worker(SlotIndex slot_index) const;
   std::uint32_t find_worker_process(SlotIndex slot_index) const;

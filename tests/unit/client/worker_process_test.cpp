@@ -100,5 +100,30 @@ TEST_F(FrameBufferTest, ExitCountsForEveryFrameOfTheProcess) {
   EXPECT_THAT(store.emplace(options).get_stored_slots(), ElementsAre(has_one_loss, has_one_loss));
 }
 
+// The process keeps its identity, but loses the locks of its first program without any flag.
+TEST_F(FrameBufferTest, OneScanFindsAllLossesOfAWorkerThatHasReplacedItsProgram) {
+  constexpr SlotIndex kSlotCount = 304;
+  constexpr SlotIndex kFirstLostIndex = 301;
+  consumer.reset();
+  options.slot_count = kSlotCount;
+  store.emplace(options);
+  consumer.emplace(directory.get_path());
+  const MappedFile file(directory.get_path() / kFrameBufferName, O_RDWR, PROT_READ | PROT_WRITE);
+  const FrameLayout layout(file);
+  std::vector<SlotEvent> expected_events;
+  for (SlotIndex index = kFirstLostIndex; index < kSlotCount; ++index) {
+    offer_frame(index, index);
+    ASSERT_TRUE(consumer->acquire_frame(0s));
+    layout.slots[index].is_abandoned.store(0);
+    expected_events.push_back(make_loss(index));
+  }
+  std::vector<AcquiredFrame> frames;
+  for (SlotIndex index = 0; index < kFirstLostIndex; ++index) {
+    offer_frame(index, index);
+    frames.push_back(consumer->acquire_frame(0s).value());
+  }
+  EXPECT_EQ(store->poll_events(), expected_events);
+}
+
 }  // namespace
 }  // namespace tfb
