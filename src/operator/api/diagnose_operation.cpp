@@ -8,6 +8,21 @@ namespace {
 constexpr std::chrono::minutes kDefaultPeriod(10);
 constexpr std::uint64_t kDefaultFindingCount = 20;
 
+// After a clock step back, or a failover to a clock that is behind, records of the period have
+// times after its end. Those that precede a record from before the period are too old.
+std::chrono::microseconds find_latest_time(LedgerSession& ledger, const RecordFilter& period) {
+  std::chrono::microseconds latest_time = period.max_unix_time;
+  for (std::uint64_t end_index = UINT64_MAX;;) {
+    const auto later =
+        ledger.find_last_records({.min_unix_time = latest_time + 1us}, 1, {}, end_index);
+    if (later.empty()) return latest_time;
+    const auto earlier = ledger.find_last_records({.max_unix_time = period.min_unix_time - 1us}, 1);
+    if (!earlier.empty() && earlier.front().index > later.front().index) return latest_time;
+    latest_time = later.front().record.unix_time;
+    end_index = later.front().index;
+  }
+}
+
 Answer diagnose_cluster(OperatorApi& api, const LedgerQueryOptions& options) {
   LedgerAccess access(api, options);
   const std::chrono::microseconds now = access.get_ledger_time();
@@ -26,7 +41,10 @@ Answer diagnose_cluster(OperatorApi& api, const LedgerQueryOptions& options) {
       last_record_time = last.record.unix_time;
       set_period(std::max(last.record.unix_time, is_live ? now : last.record.unix_time));
     }
-    evidence = collect_ledger_evidence(access.get_ledger(), period);
+    RecordFilter record_times = period;
+    if (options.until.empty())
+      record_times.max_unix_time = find_latest_time(access.get_ledger(), period);
+    evidence = collect_ledger_evidence(access.get_ledger(), record_times);
   } catch (const OperatorError&) {
     if (!is_live || access.get_view()->has_majority() || access.get_view()->is_rejected()) throw;
   }

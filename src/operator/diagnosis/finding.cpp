@@ -20,9 +20,10 @@ bool has_data_loss(const Finding& finding) {
   return finding.cost.drop_count + finding.cost.unreconstructed_count > 0;
 }
 
+// A symptom from before a clock step back can end after `now`.
 bool is_ongoing(const Symptom& symptom, microseconds now) {
   return symptom.is_active ||
-         (symptom.cost.drop_count > 0 && now - symptom.end_time < kActiveDropTime);
+         (symptom.cost.drop_count > 0 && abs(now - symptom.end_time) < kActiveDropTime);
 }
 
 void add_symptom(Finding& finding, const Symptom& symptom, microseconds now) {

@@ -38,6 +38,11 @@ class LedgerTimeTest : public testing::Test {
     return report.get();
   }
 
+  void add_drop(std::chrono::microseconds time) {
+    const FrameId frame_id = records_.size() - 1;
+    records_.push_back({time, FramesDropped{1, {frame_id, frame_id}, Outcome::kNoCredit}});
+  }
+
  private:
   OperatorReply answer_request(const OperatorRequest& request) const {
     if (const auto* ledger_request = std::get_if<LedgerRequest>(&request)) {
@@ -63,7 +68,7 @@ class LedgerTimeTest : public testing::Test {
                         [](const std::string&) {});
   }
 
-  const std::vector<LedgerRecord> records_{
+  std::vector<LedgerRecord> records_{
       {0s, RunChanged{{1, RunState::kRunning}}},
       {kReplicaTime - 11min, FramesDropped{1, {0, 0}, Outcome::kNoCredit}},
       {kReplicaTime - 1min, FramesDropped{1, {1, 1}, Outcome::kNoCredit}}};
@@ -86,6 +91,22 @@ TEST_F(LedgerTimeTest, DiagnosisEndsAtTheReplicasTime) {
   const Json report = run_query("diagnose", "");
   EXPECT_EQ(report["until"], "1970-01-01T01:00:00.000Z");
   EXPECT_EQ(report["cost_by_cause"][0]["drop_count"], 1);
+}
+
+TEST_F(LedgerTimeTest, DiagnosisHasTheDropsBeforeAndAfterAClockStepBack) {
+  add_drop(kReplicaTime + 1h);
+  add_drop(kReplicaTime - 30s);
+  const Json report = run_query("diagnose", "");
+  EXPECT_EQ(report["cost_by_cause"][0]["drop_count"], 3);
+  // The others are about the nodes, of which none is connected.
+  for (const Json& finding : report["findings"])
+    EXPECT_EQ(finding["is_active"], finding["drop_count"] == 0) << finding;
+}
+
+TEST_F(LedgerTimeTest, DiagnosisOmitsAFutureTimeFromBeforeItsPeriod) {
+  add_drop(kReplicaTime + 1h);
+  add_drop(kReplicaTime - 11min);
+  EXPECT_EQ(run_query("diagnose", "")["cost_by_cause"][0]["drop_count"], 1);
 }
 
 }  // namespace
