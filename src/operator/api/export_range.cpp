@@ -38,12 +38,15 @@ ExportRange::ExportRange(LedgerQueryOptions options, std::uint64_t first_index,
 void ExportRange::parse_continuation(const std::string& text) {
   std::istringstream fields(text);
   std::string position;
+  std::string end_position;
   std::int64_t min_time_us = 0;
   std::int64_t max_time_us = 0;
   char separator = 0;
-  std::getline(fields, position, '_') >> min_time_us >> separator >> max_time_us;
+  std::getline(std::getline(fields, position, '_'), end_position, '_') >> min_time_us >>
+      separator >> max_time_us;
   const std::optional<LedgerCursor> start = try_parse_cursor(position);
-  if (!start || fields.fail() || !fields.eof() || separator != '_') {
+  end_ = try_parse_cursor(end_position);
+  if (!start || !end_ || fields.fail() || !fields.eof() || separator != '_') {
     throw std::invalid_argument(
         fmt::format("cursor='{:.100}' is invalid: expected the next_cursor of a page", text));
   }
@@ -63,14 +66,22 @@ void ExportRange::check_start(LedgerSession& ledger) const {
   ledger.expect_records_from(start_.record_count);
 }
 
+RecordRange ExportRange::resolve_indexes(LedgerSession& ledger) {
+  if (!end_) end_ = read_cursor(ledger, ledger.get_record_count());
+  return {start_.record_count, end_->record_count};
+}
+
+void ExportRange::check_end(LedgerSession& ledger) const { check_cursor(ledger, end_.value()); }
+
 std::uint64_t ExportRange::get_next_index(const IndexedRecord& last_entry) const {
   return (last_entry.index + 1) | (has_start_age_ ? kResolvedAgeFlag : 0);
 }
 
 std::string ExportRange::format_continuation(const IndexedRecord& last_entry) const {
-  return fmt::format("{}_{}_{}",
+  return fmt::format("{}_{}_{}_{}",
                      format_cursor({last_entry.index + 1, last_entry.record.unix_time.count()}),
-                     times_.value().min_unix_time.count(), times_.value().max_unix_time.count());
+                     format_cursor(end_.value()), times_.value().min_unix_time.count(),
+                     times_.value().max_unix_time.count());
 }
 
 }  // namespace tfb

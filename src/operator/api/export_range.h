@@ -1,4 +1,4 @@
-// What one page of an export covers. Its successors keep the first page's times and ledger.
+// What one page of an export covers. Its successors keep the first page's times, end and ledger.
 #pragma once
 
 #include "operator/api/ledger_access.h"
@@ -12,14 +12,18 @@ class ExportRange {
   ExportRange(LedgerQueryOptions options, std::uint64_t first_index,
               const std::string& continuation);
 
-  std::uint64_t get_first_index() const { return start_.record_count; }
   // Only the ages of a first page count back from `now`.
   RecordFilter resolve_times(std::chrono::microseconds now);
   // Throws like check_cursor. Archived records from the first index on are missing from then on.
   void check_start(LedgerSession& ledger) const;
+  // Returns the indexes of this page and its successors. They end where the first page's ledger
+  // did.
+  RecordRange resolve_indexes(LedgerSession& ledger);
+  // Call it after the last record. Throws like check_cursor, as after a forced recovery meanwhile.
+  void check_end(LedgerSession& ledger) const;
   // The `first_index` of the page that follows `last_entry`.
   std::uint64_t get_next_index(const IndexedRecord& last_entry) const;
-  // The `cursor` of the page that follows `last_entry`. Requires resolve_times.
+  // The `cursor` of the page that follows `last_entry`. Requires both resolutions.
   std::string format_continuation(const IndexedRecord& last_entry) const;
 
  private:
@@ -27,6 +31,7 @@ class ExportRange {
 
   LedgerQueryOptions options_;
   LedgerCursor start_;
+  std::optional<LedgerCursor> end_;
   bool has_start_age_;  // The request's `since` is an age.
   std::optional<RecordFilter> times_;
 };

@@ -135,7 +135,8 @@ Answer export_ledger(OperatorApi& api, const QueryOptions& options) {
         return false;
       },
       [&](RecordRange gap) { add_record(describe_gap(gap)); },
-      {range.get_first_index(), UINT64_MAX});
+      range.resolve_indexes(access.get_ledger()));
+  if (page["next_cursor"].is_null()) range.check_end(access.get_ledger());
   return access.make_answer(std::move(page), nullptr);
 }
 

@@ -130,6 +130,30 @@ def test_later_pages_keep_the_range_and_the_history_of_the_first(operator_cluste
     assert api.send_request("GET", "/api/v1/ledger/export?first_index=1000000")[0] == 503
 
 
+def test_export_ends_where_the_ledger_ended_at_its_first_page(operator_cluster):
+    operator = ApiProcess(operator_cluster).operator
+    records = operator.export_ledger(limit=1)
+    assert next(records)["index"] == 0
+    operator.drain_receivers("receiver-0")
+    record_types = {record["type"] for record in records}
+    assert record_types
+    assert "operator_command" not in record_types
+
+
+def test_export_fails_if_a_forced_recovery_has_replaced_the_end_of_its_range(operator_cluster):
+    operator = ApiProcess(operator_cluster).operator
+    stop_survivor(operator_cluster)
+    for hz in range(100, 104):
+        operator.run_command("capacity", receivers=["*"], hz=hz)
+    records = operator.export_ledger(limit=1)
+    next(records)
+    force_recovery(operator_cluster)
+    for hz in range(200, 208):
+        operator.run_command("capacity", receivers=["*"], hz=hz)
+    with pytest.raises(tfb.OperatorError, match="forced recovery"):
+        list(records)
+
+
 def test_age_applies_to_an_export_from_the_index_of_a_record(operator_cluster):
     operator = ApiProcess(operator_cluster).operator
     operator.drain_receivers("receiver-0")
