@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import http.client
 import itertools
 import json
@@ -17,6 +18,8 @@ from typing import Any
 from tfb._atomic import RUN_ALL, defer_call
 
 RETRY_PERIOD_S = 0.2
+# Heartbeats are 2 s apart. One that is read within this time may have been buffered.
+_BUFFERED_READ_DURATION_S = 0.1
 
 # Returns a response that continues after an event id, and the position of its first message.
 # The second argument is true if an established stream is resumed.
@@ -32,6 +35,15 @@ def read_message(response: http.client.HTTPResponse) -> dict[str, str]:
         name, _, value = line[:-1].decode().partition(": ")
         fields[name] = value
     return fields
+
+
+def _read_event_or_new_heartbeat(response: http.client.HTTPResponse) -> dict[str, str]:
+    """Skips the buffered heartbeats: only a new one shows that no event is waiting behind it."""
+    while True:
+        start_time = time.monotonic()
+        message = read_message(response)
+        if "data" in message or time.monotonic() - start_time >= _BUFFERED_READ_DURATION_S:
+            return message
 
 
 class _MessageReader:
@@ -88,7 +100,7 @@ class _MessageReader:
         if self._response is None:
             self._response, _ = self._open_stream(self._last_event_id, True)
         try:
-            message = read_message(self._response)
+            message = _read_event_or_new_heartbeat(self._response)
         except (OSError, http.client.HTTPException):
             self._close_response()
             time.sleep(RETRY_PERIOD_S)
@@ -112,15 +124,21 @@ class EventStream:
 
     def __init__(self, open_stream: OpenFunction, after: str | None) -> None:
         self._open_stream = open_stream
+        self._close_count = 0
         response, self.last_event_id = open_stream(after, False)
         self._start_reader(response)
 
-    def read_event(self, timeout_s: float = float("inf")) -> dict[str, Any] | None:
-        """Returns None after `timeout_s`, up to 2 s late, or later while it reconnects."""
+    def read_event(
+        self, timeout_s: float = float("inf"), *, _close_count: int | None = None
+    ) -> dict[str, Any] | None:
+        """Returns None after `timeout_s`, up to 2.1 s late, or later while it reconnects."""
+        # An iterator passes its own count. An interruption in a wrapper would lose the event.
+        close_count = self._close_count if _close_count is None else _close_count
         deadline = time.monotonic() + timeout_s
-        while True:
+        while self._close_count == close_count:
             if not self._reader.is_usable():
                 self._start_reader(None)
+                continue
             reader = self._reader
             message = reader.wait_for_result()
             if isinstance(message, Exception):
@@ -135,9 +153,12 @@ class EventStream:
                 return event
             reader.results.clear()
             if time.monotonic() >= deadline:
-                return None
+                break
+        return None
 
     def close(self) -> None:
+        """Ends the current reads and iterations, also of other threads. A later one resumes."""
+        self._close_count += 1
         self._reader.stop_reading()
 
     def _start_reader(self, response: http.client.HTTPResponse | None) -> None:
@@ -147,7 +168,7 @@ class EventStream:
         self._reader = reader
 
     def __iter__(self) -> Iterator[dict[str, Any]]:
-        return iter(self.read_event, None)
+        return iter(functools.partial(self.read_event, _close_count=self._close_count), None)
 
     def __enter__(self) -> EventStream:
         return self

@@ -21,6 +21,7 @@ _Result = TypeVar("_Result")
 
 _CONNECT_TIMEOUT_S = 3
 _DEFAULT_REPLY_TIMEOUT_S = 60  # The server's longest default `timeout`.
+_DEFAULT_QUERY_TIMEOUT_S = 5  # As at the server.
 _REPLY_MARGIN_S = 10
 _MAX_REPLY_TIMEOUT_S = 3600 + _REPLY_MARGIN_S  # The server refuses a longer `timeout`.
 _STREAM_TIMEOUT_S = 10  # The server writes at least every 2 s.
@@ -74,25 +75,26 @@ class Operator:
 
         The reply's `answer.quality` is "outdated" only if no server has a current one.
         """
+        first_url, reply = self._repeat_query(name, arguments, self._fetch_reply)
         target = _format_target(name, arguments)
-        first_url, reply = self._repeat_request(lambda url: (url, self._fetch_reply(url, target)))
         for index, url in enumerate(self._urls):
             if _is_outdated(reply) and url is not first_url:
                 with suppress(OperatorError, *_CONNECTION_ERRORS):
-                    reply = self._fetch_current_reply(url, target)
+                    reply = self._fetch_current_reply(url, target, _get_query_timeout(arguments))
                     self._url_index = index
         return reply
 
     def run_command(self, name: str, /, request_id: str | None = None, **arguments: Any) -> Reply:
         """The command has one effect, however often it is sent. The default id is random."""
         request_id = str(uuid.uuid4()) if request_id is None else request_id
-        body = {**_omit_absent_arguments(arguments), "request_id": request_id}
+        body: Reply = {**_omit_absent_arguments(arguments), "request_id": request_id}
         target = _format_target(name, {})
+        timeout_s = body.get("timeout", _DEFAULT_REPLY_TIMEOUT_S)
         if len(self._urls) > 1:
             self._select_ready_server()
         try:
             return self._repeat_request(
-                lambda url: self._fetch_reply(url, target, body), is_command=True
+                lambda url: self._fetch_reply(url, target, timeout_s, body), is_command=True
             )
         except OperatorError as error:
             error.request_id = request_id
@@ -120,8 +122,8 @@ class Operator:
 
         def fetch_page(cursor: str | None) -> Reply:
             continuation = {} if cursor is None else {"first_index": None, "cursor": cursor}
-            target = _format_target("ledger export", {**arguments, **continuation})
-            return self._repeat_request(lambda url: self._fetch_current_reply(url, target))
+            page_arguments = {**arguments, **continuation}
+            return self._repeat_query("ledger export", page_arguments, self._fetch_current_reply)[1]
 
         return _RecordIterator(fetch_page)
 
@@ -171,8 +173,21 @@ class Operator:
 
         return self._repeat_request(open_once)
 
-    def _fetch_current_reply(self, url: SplitResult, target: str) -> Reply:
-        reply = self._fetch_reply(url, target)
+    def _repeat_query(
+        self, name: str, arguments: Reply, fetch_reply: Callable[[SplitResult, str, float], Reply]
+    ) -> tuple[SplitResult, Reply]:
+        """A server gets only the query's `timeout` and a margin while another one is untried.
+
+        Later attempts wait longer, because `timeout` does not limit the reading of a long ledger.
+        """
+        target = _format_target(name, arguments)
+        timeouts_s = iter([_get_query_timeout(arguments)] * (len(self._urls) - 1))
+        return self._repeat_request(
+            lambda url: (url, fetch_reply(url, target, next(timeouts_s, _DEFAULT_REPLY_TIMEOUT_S)))
+        )
+
+    def _fetch_current_reply(self, url: SplitResult, target: str, timeout_s: float) -> Reply:
+        reply = self._fetch_reply(url, target, timeout_s)
         if _is_outdated(reply):
             raise OperatorError("; ".join(reply["answer"]["warnings"]), _UNAVAILABLE)
         return reply
@@ -189,9 +204,12 @@ class Operator:
                 self._url_index = index
                 return
 
-    def _fetch_reply(self, url: SplitResult, target: str, body: Reply | None = None) -> Reply:
-        timeout_s = (body or {}).get("timeout", _DEFAULT_REPLY_TIMEOUT_S) + _REPLY_MARGIN_S
-        with closing(self._send_request(url, target, body, timeout_s)) as response:
+    def _fetch_reply(
+        self, url: SplitResult, target: str, timeout_s: float, body: Reply | None = None
+    ) -> Reply:
+        with closing(
+            self._send_request(url, target, body, timeout_s + _REPLY_MARGIN_S)
+        ) as response:
             reply: Reply = json.loads(response.read())
             return reply
 
@@ -286,6 +304,14 @@ def _enable_keepalive(connection: socket.socket, timeout_s: float) -> None:
     ]:
         if hasattr(socket, name):  # Not on every operating system.
             connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+def _get_query_timeout(arguments: Reply) -> float:
+    """The server refuses an invalid `timeout` at once."""
+    with suppress(KeyError, TypeError, ValueError):
+        if 0 < (timeout_s := float(arguments["timeout"])) <= _DEFAULT_REPLY_TIMEOUT_S:
+            return timeout_s
+    return _DEFAULT_QUERY_TIMEOUT_S
 
 
 def _is_outdated(reply: Reply) -> bool:

@@ -4,6 +4,7 @@ import json
 import socket
 import struct
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from http.client import parse_headers
@@ -117,6 +118,40 @@ def test_stream_resumes_before_a_truncated_event():
     ):
         assert [stream.read_event(), stream.read_event()] == [{"n": 2}, {"n": 3}]
     assert [path.partition("?")[2] for path, _ in requests] == ["", "after=1-1", "after=2-2"]
+
+
+def test_poll_returns_an_event_behind_buffered_heartbeats():
+    with (
+        serve_responses(OK + b"\r\nid: 1-1\n\n" + b":\n\n" * 50 + b"id: 2-2\ndata: 2\n\n") as (
+            url,
+            _,
+        ),
+        tfb.Operator(url).stream_events() as stream,
+    ):
+        # A stall of this process can make one heartbeat look new.
+        assert 2 in (stream.read_event(timeout_s=0) for _ in range(10))
+
+
+def test_close_ends_the_iteration_of_another_thread():
+    with ThreadPoolExecutor(1) as pool, socket.create_server(("127.0.0.1", 0)) as listener:
+        operator = tfb.Operator(f"http://127.0.0.1:{listener.getsockname()[1]}", retry_timeout_s=0)
+        opening = pool.submit(operator.stream_events)
+        with listener.accept()[0] as connection:
+            connection.sendall(OK + b"\r\nid: 1-1\n\n")
+            stream = opening.result()
+            iteration = pool.submit(list, iter(stream))
+            time.sleep(0.1)
+            stream.close()
+            assert iteration.result(timeout=5) == []
+
+
+def test_query_leaves_a_silent_server_after_its_timeout(monkeypatch):
+    monkeypatch.setattr("tfb.operator_client._REPLY_MARGIN_S", 0)
+    with socket.create_server(("127.0.0.1", 0)) as listener, serve_responses(READY) as (url, _):
+        operator = tfb.Operator([f"http://127.0.0.1:{listener.getsockname()[1]}", url])
+        start_time = time.monotonic()
+        assert operator.get_status(timeout=0.1) == {"is_ready": True}
+        assert time.monotonic() - start_time < 30
 
 
 def test_established_stream_outlasts_retry_timeout_and_alternates_between_servers():
