@@ -33,6 +33,16 @@ bool has_confirmed(const ReceiverReport& owner, FrameKey key, const FrameMove& m
           (std::ranges::any_of(owner.slots, is_missing) || lacks_space(owner, key)));
 }
 
+// True if a worker acquired the frame before its owner saw the move, which then only occupies the
+// target's slot. The owner withdraws an offer in the step in which it sees the move. If that worker
+// has exhausted the frame, only a move with kExhausted attributes the exits to the owner, and lets
+// the target deliver it.
+bool was_acquired(const ReceiverReport& owner, FrameKey key, const FrameMove& move) {
+  return move.cause == ReturnCause::kQueued &&
+         (contains_element(owner.workers.exhausted_frames, key) ||
+          (owner.view_position >= to_integer(move.attempt) && !has_confirmed(owner, key, move)));
+}
+
 // Returns the owner's slot reports, or none if it has no attempt of a saved frame.
 std::span<const SlotReport> get_fetch_reports(const ClusterState& state, const FarmMonitor& farm,
                                               ReceiverId owner_id) {
@@ -134,10 +144,7 @@ void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) 
   const ReceiverId owner_id = *state_.frames.at(key).receiver_id;
   const ReceiverReport* owner = farm_.find_report(state_, owner_id);
   const ReceiverReport* target = farm_.find_report(state_, move.receiver_id);
-  // A worker that had acquired the frame before the owner saw the move has exhausted it. Only a
-  // move with kExhausted attributes these exits to the owner, and lets the target deliver it.
-  if (move.cause == ReturnCause::kQueued && owner != nullptr &&
-      contains_element(owner->workers.exhausted_frames, key)) {
+  if (owner != nullptr && was_acquired(*owner, key, move)) {
     propose_command_(CancelMove{key, move.attempt}, now);
     return;
   }

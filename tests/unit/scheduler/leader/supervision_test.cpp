@@ -139,6 +139,22 @@ TEST_F(SupervisionTest, FrameThatIsExhaustedDuringItsMoveIsDeliveredOnTheTarget)
   EXPECT_THAT(state_.failures.at(kKey).receivers, testing::ElementsAre(ReceiverId{0}));
 }
 
+TEST_F(SupervisionTest, MoveOfAFrameThatAWorkerHasAcquiredFreesItsSlotAtOnce) {
+  ASSERT_TRUE(
+      try_apply(SetWorkerFault{ReceiverId{0}, reports_[0].incarnation, WorkerFault::kBlocked}));
+  reports_[0].workers.queued_frames = {kKey};
+  advance_time(1ms);
+  const AttemptId attempt = state_.moves.at(kKey).attempt;
+  reports_[0].workers.queued_frames.clear();
+  reports_[0].view_position = to_integer(attempt) - 1;
+  advance_time(1ms);
+  ASSERT_TRUE(state_.moves.contains(kKey)) << "the owner has not seen the move";
+  reports_[0].view_position = to_integer(attempt);
+  advance_time(1ms);
+  EXPECT_THAT(state_.moves, IsEmpty());
+  EXPECT_EQ(state_.frames.at(kKey).receiver_id, ReceiverId{0});
+}
+
 TEST_F(SupervisionTest, FrameWaitsForASecondReceiverUntilItsTimeout) {
   reports_[1].credit_limit = reports_[2].credit_limit = 0;
   reports_[0].workers.exhausted_frames = {kKey};
