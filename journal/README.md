@@ -23,6 +23,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [scheduler-priority](scheduler-priority.md): The replicas' CPU priority.
 - [small-farms](small-farms.md): Balance with few receivers and small shares.
 - [slow-hosts](slow-hosts.md): Keeping the share of receivers on slow hosts.
+- [late-turns](late-turns.md): Making up the turns that stalls cost, without a burst.
 - [slowest-frame](slowest-frame.md): Slow hosts, stalled senders and the time until a retry.
 - [returning-receivers](returning-receivers.md): Spreading a backlog over receivers that return.
 - [uplink-accounts](uplink-accounts.md): Moving frames away from a slow uplink.

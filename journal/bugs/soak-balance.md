@@ -12,7 +12,7 @@ revocations on a host that had lost CPU time, which forfeit turns.
 **Fix.** The checker measures a share below 11 frames against 11. The leader [counts the last window](small-share-bound.md), and
 delays a turn that would be one too many. `slow-hosts` seeds 1 to 48 pass. The soak was not repeated.
 
-**Open: long stalls.** A host that keeps stalling for over 240 ms can still forfeit turns. Its frames must either wait through the
+**Long stalls** are [fixed since](../late-turns.md). A host that kept stalling for over 240 ms still forfeited turns. Its frames must either wait through the
 stall, which takes the time for their retry if the host has really failed, or be made up between the stalls. The second was tried,
 with the shorter strides that follow a failed path. It breaks the promise that a returning receiver gets no burst, and does not
 suffice for dense stalls, so it was not kept. One of eight receivers, with a share of 750 frames:
@@ -30,5 +30,5 @@ window has only the last turn, and a share near 0. Any turn of two frames then e
 [such turns](../multi-frame-turns.md), which lowers the highest loss-free rate from 4,500 to 1,800 Hz.
 
 **Tests.** `test_window_that_an_outage_nearly_fills_stays_within_the_tolerance` and
-`BalanceWindowTest.ALateTurnIsNotOneTooManyAWindowLater`. `test_goodput_and_balance.py` has expected failures for long stalls
-and idle windows.
+`BalanceWindowTest.ALateTurnIsNotOneTooManyAWindowLater`. `test_goodput_and_balance.py` has an expected failure for idle
+windows.

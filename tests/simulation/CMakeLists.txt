@@ -107,8 +107,6 @@ if(NOT TFB_SANITIZERS)
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"
                   --profile extents --seed 50204378)
-  add_known_issue(timeout_beside_healthy_receivers "P3: frame [0-9/]+ timed out, while healthy"
-                  --profile extents --seed 6100297)
   add_known_issue(drop_with_jobs "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile jobs --seed 6100380)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
@@ -124,6 +122,11 @@ if(NOT TFB_SANITIZERS)
            COMMAND tfb-simulate --seed 17 farm --senders 2 --receivers 300 --rate-hz 60.3
                    --piece-bytes 10000 --declared-ratio 0 --receivers-per-link 60 --duration-s 100
                    --stall-ms 120 --host-delays 5)
+  # One host of ten receivers with the full shape's largest share is paused for 80% of the time.
+  add_test(NAME simulation_stalling_host
+           COMMAND tfb-simulate farm --senders 2 --receivers 70 --rate-hz 22.1 --piece-bytes 10000
+                   --declared-ratio 0 --receivers-per-link 10 --duration-s 110 --stall-ms 300
+                   --slow-host-stalls 0.8 --receiver-stalls 0.05)
   add_test(NAME simulation_long_path
            COMMAND tfb-simulate farm --senders 8 --receivers 300 --piece-bytes 4096 --faults
                    sender-delay --duration-s 15)

@@ -1,6 +1,7 @@
 #include "service_checker.h"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/timing.h"
 
@@ -15,6 +16,7 @@ constexpr Duration kRefusalRecoveryTime = 1500ms;
 // The time that the credit for a released slot may take to reach a stable leader.
 constexpr Duration kCreditDelay = 100ms;
 constexpr Duration kBalanceWindow = 60s;
+constexpr Duration kWindowStep = 50ms;
 constexpr Duration kBurstWindow = 2s;
 constexpr double kMaxBurstFrameCount = 3;
 
@@ -86,30 +88,57 @@ HealthyReceivers find_healthy_receivers(const History& history, const Scenario& 
   return healthy;
 }
 
+bool is_within_bound(double saved_count, double share) {
+  return std::abs(saved_count - share) <= std::max(0.1 * share, 1.1);
+}
+
 std::uint64_t check_shares(const History& history, const Scenario& scenario, TimeInterval window) {
   const HealthyReceivers healthy = find_healthy_receivers(history, scenario, window);
   for (const std::size_t index : healthy.indexes) {
     const double saved_count = count_saves(history.receivers[index], window);
     const double share = healthy.get_share(scenario.receivers[index]);
-    require_property(std::abs(saved_count - share) <= std::max(0.1 * share, 1.1),
+    require_property(is_within_bound(saved_count, share),
                      "P5: receiver-{} saved {} frames in the window from {:.2f} s, expected {:.2f}",
                      index, saved_count, to_seconds(window.begin), share);
   }
   return healthy.indexes.size();
 }
 
-// P5 excludes a receiver that has just returned, but it must not get the turns that it missed.
+// By receiver, of those that begin before `end_time`. Only in kSlowHosts does a paused receiver
+// count as healthy.
+std::vector<Duration> list_longest_stalls(const Scenario& scenario, Duration end_time) {
+  std::vector<Duration> durations(scenario.receivers.size());
+  for (const Fault& fault : scenario.faults) {
+    if (scenario.profile != Profile::kSlowHosts || fault.kind != FaultKind::kPause ||
+        fault.target.role != TargetRole::kReceivers || fault.start_time >= end_time) {
+      continue;
+    }
+    for (std::uint32_t offset = 0; offset < fault.target.count; ++offset) {
+      Duration& duration = durations.at(fault.target.first_index + offset);
+      duration = std::max(duration, fault.duration);
+    }
+  }
+  return durations;
+}
+
+// P5 excludes a receiver that has just returned, but it must not get the turns that it missed at
+// once. One that keeps stalling can meet P5 only if it saves the frames of a stall before the next.
 void check_bursts(const History& history, const Scenario& scenario, TimeInterval window) {
   const HealthyReceivers healthy = find_healthy_receivers(history, scenario, window);
   if (2 * healthy.indexes.size() < history.receivers.size()) return;
+  const std::vector<Duration> stall_durations =
+      list_longest_stalls(scenario, window.end - history.load_start_time);
   for (std::size_t index = 0; index < history.receivers.size(); ++index) {
     const double saved_count = count_saves(history.receivers[index], window);
     const double share = healthy.get_share(scenario.receivers[index]);
     // From 1 kHz, the last group of the window can fill half of the slots.
     const double extension_count =
         scenario.frame_period < 1ms ? scenario.receivers[index].slot_count / 2.0 - 1 : 0;
+    const double stall_count = to_seconds(stall_durations.at(index)) /
+                               to_seconds(scenario.frame_period) *
+                               scenario.receivers[index].get_capacity_hz() / healthy.capacity_hz;
     require_property(
-        saved_count <= share + kMaxBurstFrameCount + std::max(extension_count, 0.0),
+        saved_count <= share + stall_count + kMaxBurstFrameCount + std::max(extension_count, 0.0),
         "burst: receiver-{} saved {} frames in the window from {:.2f} s, expected {:.2f}", index,
         saved_count, to_seconds(window.begin), share);
   }
@@ -160,9 +189,24 @@ Duration check_frame_deadlines(const History& history) {
   return max_latency;
 }
 
+std::size_t count_unbalanced_receivers(const History& history, const Scenario& scenario,
+                                       TimeInterval period) {
+  std::set<std::size_t> indexes;
+  for (Duration begin = period.begin; begin + kBalanceWindow <= period.end; begin += kWindowStep) {
+    const TimeInterval window{begin, begin + kBalanceWindow};
+    const HealthyReceivers healthy = find_healthy_receivers(history, scenario, window);
+    for (const std::size_t index : healthy.indexes) {
+      if (!is_within_bound(count_saves(history.receivers[index], window),
+                           healthy.get_share(scenario.receivers[index])))
+        indexes.insert(index);
+    }
+  }
+  return indexes.size();
+}
+
 std::uint64_t check_balance(const History& history, const Scenario& scenario, TimeInterval period) {
   std::uint64_t share_count = 0;
-  for (Duration begin = period.begin; begin + kBalanceWindow <= period.end; begin += 50ms) {
+  for (Duration begin = period.begin; begin + kBalanceWindow <= period.end; begin += kWindowStep) {
     share_count += check_shares(history, scenario, {begin, begin + kBalanceWindow});
   }
   for (Duration begin = period.begin; begin < period.end; begin += kBurstWindow / 4) {

@@ -14,5 +14,8 @@ Duration check_frame_deadlines(const History& history);
 
 // Checks every sliding window within `period`. Returns the number of shares that it compared.
 std::uint64_t check_balance(const History& history, const Scenario& scenario, TimeInterval period);
+// Those that break P5 in any window of `period`.
+std::size_t count_unbalanced_receivers(const History& history, const Scenario& scenario,
+                                       TimeInterval period);
 
 }  // namespace tfb::simulation

@@ -71,6 +71,8 @@ class Simulation {
       stop_cluster();
       if (scenario_.links) {
         result.measurements = measure_service(history_, scenario_, message_count);
+        result.measurements.emplace_back(
+            "unbalanced_receivers", count_unbalanced_receivers(history_, scenario_, load_period));
         check_goodput(history_, scenario_);
       }
       if (scenario_.is_tolerated()) result.max_latency = check_frame_deadlines(history_);

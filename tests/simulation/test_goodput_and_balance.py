@@ -65,11 +65,6 @@ def test_small_shares_stay_within_their_bound():
     run_seeds("balance", 207, 600, ["P5:"])
 
 
-@mark_open_bug("a receiver that keeps stalling for over 240 ms forfeits its turns")
-def test_receiver_with_long_stalls_keeps_its_share():
-    run_balance_test("simulator_test", "HostWithLongStallsKeepsItsShare")
-
-
 @mark_open_bug("above 1 kHz, one turn can exceed the bound of a window that is mostly idle")
 def test_long_turns_stay_within_the_bound_of_an_idle_window():
     run_balance_test("scheduler_test", "StaysWithinTheBoundOfAWindowThatIsMostlyIdle")

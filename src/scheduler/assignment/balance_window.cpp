@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduler/assignment/turn_schedule.h"
+
 namespace tfb {
 
 namespace {
@@ -41,6 +43,11 @@ void BalanceWindow::record_failure(ReceiverId receiver_id, TimePoint now) {
   entries_.at(to_integer(receiver_id)).failure_time = now;
 }
 
+void BalanceWindow::record_absence(ReceiverId receiver_id, TimePoint now) {
+  entries_.resize(state_.receivers.size());
+  entries_.at(to_integer(receiver_id)).absence_time = now;
+}
+
 void BalanceWindow::update_limits(TimePoint now) {
   const LeaderEstimates& estimates = farm_.get_estimates(partition_.get_index());
   next_save_time_ = now + convert_seconds(estimates.flow.duration_s);
@@ -57,7 +64,7 @@ void BalanceWindow::update_limits(TimePoint now) {
   const Load load = sum_regular_receivers(sum_regular_receivers(std::nullopt));
   deadlines_.clear();
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
-    entries_[index].release_time = kLongAgo;
+    entries_[index].max_count = SIZE_MAX;
     if (is_regular(index, load)) set_limits(index, load, now);
   }
   std::ranges::sort(deadlines_);
@@ -74,9 +81,8 @@ void BalanceWindow::count_frames() {
       entry.save_times.pop_front();
     if (!entry.save_times.empty())
       oldest_save_time_ = std::min(oldest_save_time_, entry.save_times.front());
-    const auto open_count =
-        std::ranges::count(state_.receivers[index].open_attempts, false, &OpenAttempt::is_saved);
-    entry.frame_count = static_cast<double>(std::ssize(entry.save_times) + open_count);
+    entry.frame_count = static_cast<double>(entry.save_times.size() +
+                                            count_unsaved_attempts(state_.receivers[index]));
   }
 }
 
@@ -84,6 +90,7 @@ void BalanceWindow::count_frames() {
 bool BalanceWindow::is_regular(std::size_t index, const std::optional<Load>& load) const {
   const ReceiverRecord& receiver = state_.receivers[index];
   if (!partition_.has_receiver(receiver) || !receiver.accepts_frames()) return false;
+  if (entries_[index].absence_time > update_time_ - kBalanceWindow) return false;
   if (!load) return true;
   if (load->frame_count == 0) return false;
   const double share = load->frame_count * receiver.capacity_hz / load->capacity_hz;
@@ -120,23 +127,39 @@ void BalanceWindow::set_limits(std::uint32_t index, const Load& load, TimePoint 
     const auto position = static_cast<std::size_t>(entry.frame_count - count);
     return (position < entry.save_times.size() ? entry.save_times[position] : now) + kBalanceWindow;
   };
-  if (entry.frame_count >= max_count) entry.release_time = get_exit_time(max_count);
+  entry.max_count = static_cast<std::size_t>(max_count);
   const bool has_enough = entry.frame_count >= min_count;
   entry.has_deadline =
       min_count >= 1 && (has_enough || next_save_time_ < first_save_time_ + kBalanceWindow);
   if (!entry.has_deadline) return;
   TimePoint deadline = has_enough ? get_exit_time(min_count) : first_save_time_ + kBalanceWindow;
-  // A receiver whose paths have failed may need several attempts, with a backoff after each.
+  // A receiver whose attempts have failed may need several attempts, with a backoff after each.
   if (now - entry.failure_time < kBalanceWindow)
     deadline = std::max(deadline - farm_.get_timing().frame_deadline,
-                        std::min(entry.release_time, deadline));
+                        std::min(get_release_time(index), deadline));
   deadlines_.emplace_back(deadline, ReceiverId{index});
+}
+
+bool BalanceWindow::has_save(ReceiverId receiver_id) const {
+  return to_integer(receiver_id) < entries_.size() &&
+         !entries_[to_integer(receiver_id)].save_times.empty();
+}
+
+// An earlier save would be one too many for a window.
+TimePoint BalanceWindow::get_release_time(std::size_t index) const {
+  const Entry& entry = entries_[index];
+  const std::size_t frame_count =
+      entry.save_times.size() + count_unsaved_attempts(state_.receivers[index]);
+  if (frame_count < entry.max_count) return kLongAgo;
+  const std::size_t position = frame_count - entry.max_count;
+  return (position < entry.save_times.size() ? entry.save_times[position] : update_time_) +
+         kBalanceWindow;
 }
 
 // Here and below, a save may be earlier or later than predicted by the lag timeout.
 bool BalanceWindow::is_turn_early(ReceiverId receiver_id) const {
   return to_integer(receiver_id) < entries_.size() &&
-         entries_[to_integer(receiver_id)].release_time >
+         get_release_time(to_integer(receiver_id)) >
              next_save_time_ - farm_.get_timing().get_lag_timeout();
 }
 

@@ -17,9 +17,12 @@ class BalanceWindow {
 
   void record_save(ReceiverId receiver_id, TimePoint now);
   void record_failure(ReceiverId receiver_id, TimePoint now);
+  // The receiver is down, full or out of service. P5 excludes it from the windows of this time.
+  void record_absence(ReceiverId receiver_id, TimePoint now);
   // Call before each choice of a receiver.
   void update_limits(TimePoint now);
 
+  bool has_save(ReceiverId receiver_id) const;
   // True if the next frame would be one too many for the receiver.
   bool is_turn_early(ReceiverId receiver_id) const;
   // One of these must get the next frame, or one of them will be a frame short. By deadline.
@@ -28,10 +31,11 @@ class BalanceWindow {
  private:
   struct Entry {
     std::deque<TimePoint> save_times;
-    TimePoint failure_time = kLongAgo;  // Of an attempt, on a path to a sender.
+    TimePoint failure_time = kLongAgo;  // Of an attempt.
     double frame_count = 0;             // With its open attempts.
-    TimePoint release_time = kLongAgo;  // An earlier save would be one too many for a window.
-    bool has_deadline = false;          // False once a save has met its entry in deadlines_.
+    TimePoint absence_time = kLongAgo;
+    std::size_t max_count = SIZE_MAX;  // Of its saves in a window.
+    bool has_deadline = false;         // False once a save has met its entry in deadlines_.
   };
 
   struct Load {
@@ -43,6 +47,7 @@ class BalanceWindow {
   // Without `load`, only the receiver's state counts.
   bool is_regular(std::size_t index, const std::optional<Load>& load) const;
   Load sum_regular_receivers(const std::optional<Load>& load) const;
+  TimePoint get_release_time(std::size_t index) const;
   void set_limits(std::uint32_t index, const Load& load, TimePoint now);
 
   const ClusterState& state_;

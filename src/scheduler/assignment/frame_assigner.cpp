@@ -205,6 +205,7 @@ void FrameAssigner::assign_frames(TimePoint now) {
   has_unheard_receiver_.reset();
   const bool is_near_limit = state_.frames.size() + kMaxStepFrameCount >= kMaxUnreleasedFrameCount;
   other_frame_count_ = is_near_limit ? count_frames_of_other_partitions() : 0;
+  parts_.turns.set_utilisation(parts_.load.get_utilisation());
   parts_.turns.get_extents().expire_reservations(now);
   // A new leader that has lost sight of most receivers awaits their answers, to keep the balance.
   if (now - context_.term_start_time < context_.timing.replica_timeout &&
@@ -419,6 +420,15 @@ bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time
 Duration FrameAssigner::get_overhead(std::uint64_t frame_bytes) const {
   return parts_.attempts.get_open_count() == 0 ? Duration{}
                                                : parts_.admission.get_overhead(frame_bytes);
+}
+
+// A receiver whose host keeps stalling would lose every attempt to its timeout, and with them its
+// share. Half of the drop age remains for the retries.
+bool FrameAssigner::must_keep_attempt(FrameKey key, ReceiverId receiver_id, TimePoint now) const {
+  return parts_.turns.is_share_at_risk(receiver_id) &&
+         !context_.farm.get_receiver(receiver_id).is_disconnected &&
+         context_.get_drop_time(key) - now >
+             context_.timing.get_drop_age() / 2 + parts_.admission.predict_duration();
 }
 
 bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver, Duration available_time,

@@ -48,6 +48,8 @@ class FrameAssigner {
     return now - shed_time_ <
            context_.timing.get_drop_age() / (parts_.admission.is_overloaded() ? 1 : 2);
   }
+  // True if the frame's attempt on `receiver_id` is not to be revoked yet, although it lags.
+  bool must_keep_attempt(FrameKey key, ReceiverId receiver_id, TimePoint now) const;
   // The deadline test for a retry on any receiver with credit but `failed_receiver`, whose
   // attempt still receives bytes if `is_advancing`.
   bool can_retry(FrameKey key, ReceiverId failed_receiver, Duration available_time,

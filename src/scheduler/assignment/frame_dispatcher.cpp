@@ -246,17 +246,18 @@ std::size_t FrameDispatcher::count_parallel_links(TimePoint now) {
 }
 
 // The attempts of a group are one failure.
-void FrameDispatcher::begin_backoff(const FrameRecord& frame, bool is_own_fault, TimePoint now) {
+void FrameDispatcher::begin_backoff(const FrameRecord& frame, TimePoint now) {
   const AttemptId group_id = attempts_.get_group_id(frame.attempt);
   if (group_id != AttemptId{} && std::exchange(failed_group_id_, group_id) == group_id) return;
-  turns_.begin_backoff(*frame.receiver_id, is_own_fault, now);
+  turns_.begin_backoff(*frame.receiver_id, now);
 }
 
 // An attempt is revoked only in favour of another receiver that can take the frame.
 void FrameDispatcher::revoke_failed_attempts(TimePoint now) {
   const auto can_retry = [&](FrameKey key, ReceiverId receiver_id, TimePoint end_time,
                              bool is_advancing) {
-    return assigner_.can_retry(key, receiver_id, end_time - now, is_advancing);
+    return !assigner_.must_keep_attempt(key, receiver_id, now) &&
+           assigner_.can_retry(key, receiver_id, end_time - now, is_advancing);
   };
   for (const RevokeAttempt& revocation :
        attempts_.find_failed_attempts(turns_.get_trusted_count(), can_retry, now)) {
@@ -264,7 +265,7 @@ void FrameDispatcher::revoke_failed_attempts(TimePoint now) {
                                          /*is_frame_dropped=*/false);
     const bool is_own_fault = revocation.cause != RevocationCause::kMissingSenders;
     if (is_own_fault || !waits_.has_outage(revocation.missing_senders))
-      begin_backoff(*state_.find_frame(revocation.key), is_own_fault, now);
+      begin_backoff(*state_.find_frame(revocation.key), now);
     propose_command_(revocation, now);
   }
 }
@@ -316,7 +317,7 @@ void FrameDispatcher::drop_expired_frames(TimePoint now) {
       if (frame->receiver_id && drop.reason == Outcome::kTransferTimeout &&
           attempts_.is_stalled(now) &&
           !waits_.has_outage(attempts_.list_missing_senders(frame->attempt)))
-        begin_backoff(*frame, /*is_own_fault=*/true, now);
+        begin_backoff(*frame, now);
     }
     propose_command_(drop, now);
   }

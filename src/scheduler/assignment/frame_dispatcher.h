@@ -53,7 +53,7 @@ class FrameDispatcher {
   // False if `event` is about a receiver of another partition.
   bool concerns_receivers(const LedgerEvent& event) const;
   std::size_t count_parallel_links(TimePoint now);
-  void begin_backoff(const FrameRecord& frame, bool is_own_fault, TimePoint now);
+  void begin_backoff(const FrameRecord& frame, TimePoint now);
   void revoke_failed_attempts(TimePoint now);
   void drop_expired_frames(TimePoint now);
 

@@ -8,13 +8,6 @@
 
 namespace tfb {
 
-namespace {
-
-// A slower receiver keeps its turn through a backoff, and one more frame could unbalance it.
-constexpr VirtualTime kMaxCompensatedStride = kMaxTurnDuration.count() / 2;
-
-}  // namespace
-
 TurnQueue::TurnQueue(const ClusterState& state, const PartitionState& partition,
                      const FarmMonitor& monitor)
     : state_(state),
@@ -22,6 +15,7 @@ TurnQueue::TurnQueue(const ClusterState& state, const PartitionState& partition,
       monitor_(monitor),
       host_links_(state, monitor),
       uplinks_(state, partition, monitor),
+      schedule_(state, partition),
       window_(state, partition, monitor) {}
 
 void TurnQueue::end_group(TimePoint now) {
@@ -41,9 +35,12 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
                               is_in_service && monitor_.is_receiver_up(state_, receiver_id, now));
   uplinks_.update_receiver(receiver_id);
   extents_.update_receiver(receiver_id);
+  // A full receiver is healthy as soon as it has a slot, so its late turn would count in a window.
   if (receiver.frames.size() >= receiver.profile.slot_count) {
-    entry.full_turn = receiver.next_turn;
-    entry.deficit = 0;
+    record_absence(receiver_id, receiver.get_stride() / 2, now);
+  } else if (!is_in_service ||
+             monitor_.get_receiver_liveness(state_, receiver_id, now) == Liveness::kDown) {
+    record_absence(receiver_id, receiver.get_stride(), now);
   }
   // TCP's backoff has grown with the silence, and new pieces would wait behind the lost ones.
   if (entry.silence_time && monitor_.get_receiver(receiver_id).report_time > *entry.silence_time) {
@@ -62,7 +59,7 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   const std::uint64_t bytes_per_s = report.link_bytes_per_s;
   max_link_bytes_per_s_ =
       std::max(max_link_bytes_per_s_, bytes_per_s > 0 ? bytes_per_s : UINT64_MAX);
-  entry.turn = get_next_turn(receiver_id);
+  entry.turn = schedule_.get_start_time(receiver_id);
   // Receivers that a leader has not heard from because it is new or has stalled share no host.
   const bool is_first_contact =
       entry.failure_count == 0 && now - monitor_.get_restart_time() < kReceiverHeartbeatPeriod;
@@ -80,6 +77,11 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   }
 }
 
+void TurnQueue::record_absence(ReceiverId receiver_id, VirtualTime max_delay, TimePoint now) {
+  schedule_.limit_delay(receiver_id, max_delay);
+  window_.record_absence(receiver_id, now);
+}
+
 void TurnQueue::set_suspect(Entry& entry, bool is_suspect) {
   absent_count_ += is_suspect;
   absent_count_ -= std::exchange(entry.is_suspect, is_suspect);
@@ -89,6 +91,7 @@ void TurnQueue::record_event(const LedgerEvent& event, TimePoint now) {
   host_links_.record_event(event, now);
   uplinks_.record_event(event, now);
   failures_.record_event(event);
+  schedule_.record_event(event);
   if (const auto* revocation = std::get_if<AttemptRevoked>(&event);
       revocation != nullptr && revocation->cause == RevocationCause::kReceiverSilent) {
     get_entry(revocation->receiver_id).silence_time = now;
@@ -119,16 +122,16 @@ void TurnQueue::update_suspects(TimePoint now) {
   for (const ReceiverId id : suspects) update_receiver(id, now);
 }
 
-void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now) {
+void TurnQueue::begin_backoff(ReceiverId receiver_id, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
-  // A receiver that was itself absent or slow gets nothing back.
-  if (is_own_fault) {
-    entry.first_failure_time = kLongAgo;
-  } else if (entry.failure_count == 0) {
-    entry.first_failure_time = now;
-  }
-  if (!is_own_fault) window_.record_failure(receiver_id, now);
+  window_.record_failure(receiver_id, now);
   const Timing& timing = monitor_.get_timing();
+  // The attempts that one silence ends are one failure.
+  if (entry.failure_count > 0 && entry.silence_time &&
+      monitor_.get_receiver(receiver_id).report_time <= entry.failure_time) {
+    return;
+  }
+  entry.late_failure_count += schedule_.has_late_attempt(receiver_id);
   entry.backoff = entry.failure_count++ == 0
                       ? 2 * timing.stall_timeout
                       : std::min(scale_duration(entry.backoff, kLagMargin), timing.frame_deadline);
@@ -137,7 +140,7 @@ void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoi
 
 void TurnQueue::end_backoff(ReceiverId receiver_id) {
   Entry& entry = get_entry(receiver_id);
-  entry.failure_count = 0;
+  entry.failure_count = entry.late_failure_count = 0;
   trusted_failures_.erase({entry.failure_time, receiver_id});
 }
 
@@ -146,8 +149,15 @@ void TurnQueue::record_save(ReceiverId receiver_id, bool has_lagged, TimePoint n
   Entry& entry = get_entry(receiver_id);
   window_.record_save(receiver_id, now);
   failures_.record_save(receiver_id);
+  entry.retransmission_time = kLongAgo;
   entry.has_lagged = has_lagged;
   if (!has_lagged) entry.timely_save_time = now;
+}
+
+// If it has saved nothing, or its long attempts fail too, the receiver's fault is no stall.
+bool TurnQueue::is_share_at_risk(ReceiverId receiver_id) {
+  return schedule_.has_late_attempt(receiver_id) && window_.has_save(receiver_id) &&
+         get_entry(receiver_id).late_failure_count < 2;
 }
 
 bool TurnQueue::is_credit_in_transit(TimePoint now) const {
@@ -163,17 +173,18 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
                                                             TimePoint now) {
   if (extents_.is_farm_full(frame_bytes, trusted_.size())) return std::nullopt;
   window_.update_limits(now);
-  if (const auto urgent = choose_urgent(frame_bytes, preference, now))
-    return take_turn(*urgent, frame_bytes, now);
   passed_receivers_.clear();
-  const auto choice = choose_by_turn(frame_bytes, preference, now);
+  auto choice = choose_urgent(frame_bytes, preference, now);
+  if (!choice) choice = choose_by_turn(frame_bytes, preference, now);
+  if (!choice) return std::nullopt;
   // Such turns would collect at the head of the queue, where every choice would visit them.
   for (const ReceiverId id : passed_receivers_) {
-    Entry& entry = get_entry(id);
-    if (!choice || id == choice->receiver_id || entry.turn > choice->virtual_time) continue;
-    entry.forfeited_turn = entry.turn;
+    if (id == choice->receiver_id || get_entry(id).turn > choice->virtual_time) continue;
+    schedule_.skip_turn(id);
     update_receiver(id, now);
   }
+  host_links_.reserve_link(choice->receiver_id, frame_bytes, now);
+  choice->turn = schedule_.get_turn(choice->receiver_id);
   return choice;
 }
 
@@ -200,16 +211,19 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
   for (auto next = trusted_.begin(); next != trusted_.end();) {
     const auto key = *next;
     const auto [turn, receiver_id] = key;
-    if (!is_trusted(receiver_id, now) || turn != get_next_turn(receiver_id)) {
+    if (!is_trusted(receiver_id, now) || turn != schedule_.get_start_time(receiver_id)) {
       update_receiver(receiver_id, now);
       next = trusted_.upper_bound(key);
       continue;
     }
     ++next;
-    if (!extents_.fits_frame(receiver_id, frame_bytes)) continue;
-    if (is_crowded(receiver_id, preference, now) ||
-        is_deferred(receiver_id, turn, preference, now)) {
-      pass_turn(receiver_id, turn, now);
+    if (!extents_.fits_frame(receiver_id, frame_bytes)) {
+      schedule_.limit_delay(receiver_id, state_.get_receiver(receiver_id).get_stride());
+      continue;
+    }
+    if (is_crowded(receiver_id, preference, now) || is_deferred(receiver_id, preference, now)) {
+      if (uplinks_.is_full(receiver_id, now) && !host_links_.is_crowded(receiver_id, now))
+        passed_receivers_.push_back(receiver_id);
       if (!passed || count_open_attempts(receiver_id) < count_open_attempts(passed->receiver_id))
         passed = {receiver_id, turn, passed ? passed->virtual_time : turn};
       continue;
@@ -220,12 +234,14 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
         duration > preference.max_duration) {
       if (is_link_test_due(receiver_id, frame_bytes, preference, now)) {
         tested_receiver_ = receiver_id;
-        return take_turn({receiver_id, turn, earliest ? earliest->turn : turn, true}, frame_bytes,
-                         now);
+        record_absence(receiver_id, state_.get_receiver(receiver_id).get_stride(), now);
+        return Choice{receiver_id, turn, earliest ? earliest->turn : turn, true};
       }
       // Of nearly equal links, one whose receiver is still owed turns must not lose more of them.
-      const Duration penalty =
-          get_entry(receiver_id).deficit > 0 ? monitor_.get_timing().get_lag_timeout() : 0ns;
+      const bool is_late =
+          schedule_.get_turn(receiver_id) + state_.get_receiver(receiver_id).get_stride() <
+          partition_.virtual_time;
+      const Duration penalty = is_late ? monitor_.get_timing().get_lag_timeout() : 0ns;
       if (duration + host_wait + penalty < min_duration) {
         fastest = {receiver_id, turn, fastest ? fastest->virtual_time : turn};
         min_duration = duration + host_wait + penalty;
@@ -244,11 +260,8 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
     const bool is_acceptable =
         host_wait == 0ns && is_preferred({receiver_id, turn, earliest->turn}, preference, now);
     if (is_acceptable && get_entry(receiver_id).failure_count >= 2)
-      return take_turn(choose_oldest_failure(choice, frame_bytes, preference, now), frame_bytes,
-                       now);
-    if (is_acceptable)
-      return take_turn(choose_shortest_queue(choice, frame_bytes, preference, now), frame_bytes,
-                       now);
+      return choose_oldest_failure(choice, frame_bytes, preference, now);
+    if (is_acceptable) return choose_shortest_queue(choice, frame_bytes, preference, now);
     if (host_wait == 0ns && is_turn_near({receiver_id, turn, earliest->turn}) &&
         is_more_reliable(receiver_id, reliable, preference, now)) {
       reliable = choice;
@@ -258,14 +271,12 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_b
       break;
   }
   if (reliable && (is_avoided(earliest->receiver_id, preference, now) ||
-                   is_host_avoided(earliest->receiver_id, preference, now)))
-    return take_turn(*reliable, frame_bytes, now);
+                   is_second_choice(earliest->receiver_id, preference, now)))
+    return reliable;
   if (!earliest || (on_busy_host && host_links_.get_wait_time(earliest->receiver_id, now) > 0ns))
     earliest = on_busy_host;
-  if (earliest) earliest = choose_oldest_failure(*earliest, frame_bytes, preference, now);
-  if (earliest) return take_turn(*earliest, frame_bytes, now);
+  if (earliest) return choose_oldest_failure(*earliest, frame_bytes, preference, now);
   if (!fastest || (passed && is_timely(*passed, frame_bytes, preference, now))) fastest = passed;
-  if (fastest) reserve_link(fastest->receiver_id, frame_bytes, now);
   return fastest;
 }
 
@@ -277,19 +288,11 @@ bool TurnQueue::is_timely(const Choice& passed, std::uint64_t frame_bytes,
          predict_duration(id, frame_bytes, preference.overhead) <= preference.max_duration;
 }
 
-// A full uplink forfeits the turn, but not all those that a crowded host has collected.
-void TurnQueue::pass_turn(ReceiverId receiver_id, VirtualTime turn, TimePoint now) {
-  Entry& entry = get_entry(receiver_id);
-  if (host_links_.is_crowded(receiver_id, now)) entry.crowded_turn = turn;
-  if (uplinks_.is_full(receiver_id, now) && entry.crowded_turn != turn)
-    passed_receivers_.push_back(receiver_id);
-}
-
 bool TurnQueue::is_more_reliable(ReceiverId receiver_id, const std::optional<Choice>& other,
                                  const Preference& preference, TimePoint now) {
   return preference.avoids_failures() && !is_avoided(receiver_id, preference, now) &&
-         (!other || (is_host_avoided(other->receiver_id, preference, now) &&
-                     !is_host_avoided(receiver_id, preference, now)));
+         (!other || (is_second_choice(other->receiver_id, preference, now) &&
+                     !is_second_choice(receiver_id, preference, now)));
 }
 
 // The receiver takes its turn early, and keeps its phase.
@@ -298,7 +301,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_urgent(std::uint64_t frame_by
                                                           TimePoint now) {
   if (preference.avoids_failures()) return std::nullopt;
   for (const ReceiverId id : window_.list_urgent_receivers()) {
-    const Choice choice{id, get_next_turn(id), partition_.virtual_time};
+    const Choice choice{id, schedule_.get_start_time(id), partition_.virtual_time};
     if (trusted_.contains({get_entry(id).turn, id}) && is_trusted(id, now) &&
         is_turn_near(choice) && !is_crowded(id, preference, now) && !window_.is_turn_early(id) &&
         extents_.fits_frame(id, frame_bytes) && host_links_.get_wait_time(id, now) == 0ns &&
@@ -309,22 +312,13 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_urgent(std::uint64_t frame_by
   return std::nullopt;
 }
 
-// A turn waits only for as long as it stays due.
-bool TurnQueue::is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference,
+bool TurnQueue::is_deferred(ReceiverId receiver_id, const Preference& preference,
                             TimePoint now) const {
-  const VirtualTime stride = state_.get_receiver(receiver_id).get_stride();
-  const Entry& entry = entries_.at(to_integer(receiver_id));
-  // An attempt would only wait in a queue. The last quarter of the stride is for its failures.
-  if (partition_.virtual_time < turn + stride - stride / 4 &&
-      (now < entry.retransmission_time || host_links_.is_crowded(receiver_id, now))) {
-    return true;
-  }
-  // The turn after a late one follows it closely, and its frame would queue on the link.
-  const bool follows_late_turn = std::max(turn, partition_.virtual_time) < entry.deferral_end &&
-                                 state_.has_unsaved_frame(receiver_id);
-  return partition_.virtual_time < turn + stride / 2 &&
-         (follows_late_turn ||
-          (!preference.avoids_failures() && window_.is_turn_early(receiver_id)));
+  if (!preference.avoids_failures() && window_.is_turn_early(receiver_id)) return true;
+  // An attempt would only wait in a queue.
+  return (now < entries_.at(to_integer(receiver_id)).retransmission_time ||
+          host_links_.is_crowded(receiver_id, now)) &&
+         schedule_.can_defer_turn(receiver_id);
 }
 
 // A failed attempt gives its turn back, so by their turns the same few of the receivers that keep
@@ -336,7 +330,7 @@ TurnQueue::Choice TurnQueue::choose_oldest_failure(Choice choice, std::uint64_t 
     if (failure_time >= get_entry(choice.receiver_id).failure_time) break;
     if (is_trusted(id, now) && !uplinks_.is_full(id, now) && extents_.fits_frame(id, frame_bytes) &&
         predict_duration(id, frame_bytes, preference.overhead) <= preference.max_duration) {
-      return {id, get_next_turn(id), choice.virtual_time};
+      return {id, schedule_.get_start_time(id), choice.virtual_time};
     }
   }
   return choice;
@@ -364,7 +358,7 @@ TurnQueue::Choice TurnQueue::choose_shortest_queue(const Choice& first, std::uin
         extents_.fits_frame(receiver_id, frame_bytes) &&
         host_links_.get_wait_time(receiver_id, now) == 0ns && is_trusted(receiver_id, now) &&
         !is_avoided(receiver_id, preference, now) && !is_crowded(receiver_id, preference, now) &&
-        !is_deferred(receiver_id, turn, preference, now)) {
+        !is_deferred(receiver_id, preference, now)) {
       best = {receiver_id, turn, first.virtual_time};
       min_duration = duration;
     }
@@ -434,9 +428,11 @@ bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference,
          health.late_answer_time > entry.timely_save_time;
 }
 
-// This is weaker than is_avoided: a fault of a sender causes timeouts on every host.
-bool TurnQueue::is_host_avoided(ReceiverId receiver_id, const Preference& preference,
-                                TimePoint now) const {
+// This is weaker than is_avoided: a fault of a sender causes timeouts on every host, and a frame
+// matters more than the balance.
+bool TurnQueue::is_second_choice(ReceiverId receiver_id, const Preference& preference,
+                                 TimePoint now) const {
+  if (preference.avoids_failures() && window_.is_turn_early(receiver_id)) return true;
   return preference.is_retry() && (host_links_.has_recent_timeout(receiver_id, now) ||
                                    uplinks_.has_recent_failure(receiver_id, now) ||
                                    host_links_.is_crowded(receiver_id, now));
@@ -451,47 +447,8 @@ bool TurnQueue::is_turn_near(const Choice& choice) const {
 
 bool TurnQueue::is_preferred(const Choice& choice, const Preference& preference, TimePoint now) {
   return is_turn_near(choice) && !is_avoided(choice.receiver_id, preference, now) &&
-         !is_host_avoided(choice.receiver_id, preference, now) &&
+         !is_second_choice(choice.receiver_id, preference, now) &&
          monitor_.get_receiver(choice.receiver_id).report_time >= preference.report_time;
-}
-
-TurnQueue::Choice TurnQueue::take_turn(const Choice& choice, std::uint64_t frame_bytes,
-                                       TimePoint now) {
-  const Choice adjusted_choice = apply_deficit(choice, now);
-  const VirtualTime half_stride = state_.get_receiver(choice.receiver_id).get_stride() / 2;
-  if (partition_.virtual_time > choice.turn + half_stride)
-    get_entry(choice.receiver_id).deferral_end = partition_.virtual_time + half_stride;
-  reserve_link(choice.receiver_id, frame_bytes, now);
-  return adjusted_choice;
-}
-
-void TurnQueue::reserve_link(ReceiverId receiver_id, std::uint64_t frame_bytes, TimePoint now) {
-  host_links_.reserve_link(receiver_id, frame_bytes, now);
-  Entry& entry = get_entry(receiver_id);
-  const std::uint64_t previous_bytes = std::exchange(entry.frame_bytes, frame_bytes);
-  if (previous_bytes > 0 && frame_bytes / kMaxExtrapolationFactor > previous_bytes) {
-    const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes);
-    entry.busy_time = std::max(entry.busy_time, now + scale_duration(wire_time, kLagMargin));
-  }
-}
-
-// The next turn is one stride after choice.turn, so an earlier value makes up for forfeited turns.
-TurnQueue::Choice TurnQueue::apply_deficit(Choice choice, TimePoint now) {
-  const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
-  Entry& entry = get_entry(choice.receiver_id);
-  const bool had_failed_path =
-      entry.failure_count > 0 &&
-      now - entry.first_failure_time <= scale_duration(kBalanceWindow, kBalanceTolerance / 2);
-  if ((had_failed_path || now < entry.busy_time) &&
-      receiver.get_stride() <= kMaxCompensatedStride) {
-    entry.deficit = std::min<VirtualTime>(entry.deficit + choice.turn - receiver.next_turn,
-                                          2 * kMaxTurnDuration.count());
-  }
-  const VirtualTime reduction =
-      std::min({entry.deficit, receiver.get_stride() / kStrideReductionDivisor, choice.turn});
-  entry.deficit -= reduction;
-  choice.turn -= reduction;
-  return choice;
 }
 
 std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_bytes,
@@ -501,12 +458,12 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_b
     if (!extents_.fits_frame(id, frame_bytes)) continue;
     const std::tuple rank(
         monitor_.get_receiver(id).is_disconnected, monitor_.is_receiver_silent(id, now),
-        !monitor_.find_broken_paths(state_, id, now).empty(), get_next_turn(id), id);
+        !monitor_.find_broken_paths(state_, id, now).empty(), schedule_.get_start_time(id), id);
     if (!best || rank < *best) best = rank;
   }
   if (!best) return std::nullopt;
-  const VirtualTime turn = std::get<VirtualTime>(*best);
-  return Choice{std::get<ReceiverId>(*best), turn, turn};
+  const auto id = std::get<ReceiverId>(*best);
+  return Choice{id, schedule_.get_turn(id), std::get<VirtualTime>(*best)};
 }
 
 Duration TurnQueue::predict_idle_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
@@ -608,21 +565,6 @@ bool TurnQueue::is_in_backoff(ReceiverId receiver_id, TimePoint now) {
 bool TurnQueue::is_trusted(ReceiverId receiver_id, TimePoint now) {
   return !is_in_backoff(receiver_id, now) && monitor_.is_receiver_up(state_, receiver_id, now) &&
          monitor_.find_broken_paths(state_, receiver_id, now).empty();
-}
-
-// A turn is still due while it is at most one stride late, so a short absence costs no frame.
-// After a longer one, or if the receiver was full, the turns that are over half a stride late are
-// forfeited in whole strides: the receiver gets no burst and keeps its phase.
-VirtualTime TurnQueue::get_next_turn(ReceiverId receiver_id) const {
-  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
-  const VirtualTime stride = receiver.get_stride();
-  const Entry& entry = entries_.at(to_integer(receiver_id));
-  const VirtualTime turn = entry.forfeited_turn > 0 && entry.forfeited_turn >= receiver.next_turn
-                               ? entry.forfeited_turn + stride
-                               : receiver.next_turn;
-  const VirtualTime max_delay = entry.full_turn == receiver.next_turn ? stride / 2 : stride;
-  if (partition_.virtual_time <= turn + max_delay) return turn;
-  return turn + (partition_.virtual_time - turn - stride / 2 + stride - 1) / stride * stride;
 }
 
 }  // namespace tfb

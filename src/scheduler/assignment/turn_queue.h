@@ -7,6 +7,7 @@
 #include "scheduler/assignment/failure_window.h"
 #include "scheduler/assignment/host_links.h"
 #include "scheduler/assignment/return_pacer.h"
+#include "scheduler/assignment/turn_schedule.h"
 #include "scheduler/assignment/uplink_accounts.h"
 #include "scheduler/health/farm_monitor.h"
 
@@ -51,14 +52,17 @@ class TurnQueue {
   void begin_group(ReceiverId receiver_id) { group_receiver_id_ = receiver_id; }
   void end_group(TimePoint now);
   void update_suspects(TimePoint now);
+  void set_utilisation(double utilisation) { schedule_.set_utilisation(utilisation); }
   // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
-  void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
+  void begin_backoff(ReceiverId receiver_id, TimePoint now);
   void end_backoff(ReceiverId receiver_id);
   void record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now);
   void record_revocation(ReceiverId receiver_id) { unreported_revocations_.insert(receiver_id); }
   bool is_trusted(ReceiverId receiver_id, TimePoint now);
   // True if no save has followed the receiver's latest failed attempt.
   bool has_failed(ReceiverId receiver_id) { return get_entry(receiver_id).failure_count > 0; }
+  // True if the loss of its open attempts would endanger the receiver's share.
+  bool is_share_at_risk(ReceiverId receiver_id);
   // True if a revocation has freed a slot whose credit has yet to arrive.
   bool is_credit_in_transit(TimePoint now) const;
 
@@ -94,30 +98,24 @@ class TurnQueue {
 
  private:
   struct Entry {
-    VirtualTime turn = 0;           // The key in trusted_.
-    std::size_t failure_count = 0;  // In a row.
+    VirtualTime turn = 0;                // The key in trusted_: when its next turn may start.
+    std::size_t failure_count = 0;       // In a row.
+    std::size_t late_failure_count = 0;  // Those of them that TurnSchedule counts as late.
     Duration backoff{};
     TimePoint failure_time = kLongAgo;
-    TimePoint first_failure_time = kLongAgo;
     // When an attempt was revoked for its silence, unless it has reported since.
     std::optional<TimePoint> silence_time;
     TimePoint retransmission_time = kLongAgo;  // By then, the senders have repeated its bytes.
-    VirtualTime deficit = 0;                   // Of forfeited turns that are still to be made up.
-    VirtualTime deferral_end = 0;  // After a late turn, the next one may wait until then.
     bool is_suspect = false;
-    VirtualTime forfeited_turn = 0;           // The latest that passed while its uplink was full.
-    std::optional<VirtualTime> full_turn;     // Its next turn when it last had no free slot.
-    std::optional<VirtualTime> crowded_turn;  // The latest that waited while its host was crowded.
     TimePoint timely_save_time = kLongAgo;
-    bool has_lagged = false;         // In its latest saved attempt.
-    TimePoint skip_time = kNever;    // When it was first predicted too slow since its last attempt.
-    std::uint64_t frame_bytes = 0;   // Of its latest turn.
-    TimePoint busy_time = kLongAgo;  // Until then, an unusually large frame may occupy its link.
+    bool has_lagged = false;       // In its latest saved attempt.
+    TimePoint skip_time = kNever;  // When it was first predicted too slow since its last attempt.
   };
 
   Entry& get_entry(ReceiverId receiver_id);
   std::size_t count_open_attempts(ReceiverId receiver_id) const;
   bool is_crowded(ReceiverId receiver_id, const Preference& preference, TimePoint now) const;
+  void record_absence(ReceiverId receiver_id, VirtualTime max_delay, TimePoint now);
   void set_suspect(Entry& entry, bool is_suspect);
   VirtualTime get_virtual_time(VirtualTime turn, const Preference& preference) const;
   std::optional<Choice> choose_by_turn(std::uint64_t frame_bytes, const Preference& preference,
@@ -126,13 +124,11 @@ class TurnQueue {
                                       TimePoint now);
   bool is_timely(const Choice& passed, std::uint64_t frame_bytes, const Preference& preference,
                  TimePoint now) const;
-  bool is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference,
-                   TimePoint now) const;
+  bool is_deferred(ReceiverId receiver_id, const Preference& preference, TimePoint now) const;
   bool is_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now);
-  bool is_host_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now) const;
+  bool is_second_choice(ReceiverId receiver_id, const Preference& preference, TimePoint now) const;
   bool is_more_reliable(ReceiverId receiver_id, const std::optional<Choice>& other,
                         const Preference& preference, TimePoint now);
-  void pass_turn(ReceiverId receiver_id, VirtualTime turn, TimePoint now);
   bool is_turn_near(const Choice& choice) const;
   bool is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,
                         const Preference& preference, TimePoint now);
@@ -143,9 +139,6 @@ class TurnQueue {
                                const Preference& preference, TimePoint now);
   Choice choose_shortest_queue(const Choice& first, std::uint64_t frame_bytes,
                                const Preference& preference, TimePoint now);
-  Choice take_turn(const Choice& choice, std::uint64_t frame_bytes, TimePoint now);
-  void reserve_link(ReceiverId receiver_id, std::uint64_t frame_bytes, TimePoint now);
-  Choice apply_deficit(Choice choice, TimePoint now);
   Duration add_overhead(Duration wire_time, Duration overhead) const;
   // Behind the transfers that the receiver already has.
   Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
@@ -153,7 +146,6 @@ class TurnQueue {
   std::uint64_t count_pending_bytes(ReceiverId receiver_id) const;
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
-  VirtualTime get_next_turn(ReceiverId receiver_id) const;
 
   const ClusterState& state_;
   const PartitionState& partition_;
@@ -175,6 +167,7 @@ class TurnQueue {
   std::uint64_t max_link_bytes_per_s_ = 0;
   HostLinks host_links_;
   UplinkAccounts uplinks_;
+  TurnSchedule schedule_;
   BalanceWindow window_;
   ReturnPacer return_pacer_;
   ExtentPlanner extents_{state_, monitor_};

@@ -52,8 +52,10 @@ TEST(SlowReceiverTest, HostThatStallsOnceASecondKeepsItsShare) {
   expect_share_despite_stalls(230ms, 1s);
 }
 
-TEST(SlowReceiverTest, DISABLED_HostWithLongStallsKeepsItsShare) {
-  expect_share_despite_stalls(700ms, 1s);
+TEST(SlowReceiverTest, HostWithLongStallsKeepsItsShare) { expect_share_despite_stalls(700ms, 1s); }
+
+TEST(SlowReceiverTest, HostWithRareStallsOfOneSecondKeepsItsShare) {
+  expect_share_despite_stalls(1s, 8s);
 }
 
 }  // namespace

@@ -128,7 +128,7 @@ TEST_F(RetryTest, AReceiverGetsNoSecondAttemptOverAPathThatItHasReportedAsLost) 
   farm_.record_report(report, true, now_);
   for (Duration age = -2s; age < 1s; age += 1ms, now_ += 1ms) {
     farm_.record_status({SenderId{0}}, now_);
-    if (age == 0ms) turns.begin_backoff(ReceiverId{0}, false, now_);
+    if (age == 0ms) turns.begin_backoff(ReceiverId{0}, now_);
     if (age == 100ms) {
       ++report.sequence;
       report.disconnected_senders = report.lost_senders = {SenderId{0}};
@@ -177,7 +177,7 @@ TEST_F(RetryTest, OfTheFailingReceiversTheOneThatFailedLongestAgoIsTried) {
   ClusterState state = make_running_cluster(1, {1, 1});
   TurnQueue turns(state, state.partitions[0], farm_);
   for (const ReceiverId id : {ReceiverId{1}, ReceiverId{1}, ReceiverId{0}, ReceiverId{0}})
-    turns.begin_backoff(id, true, now_ += 1s);
+    turns.begin_backoff(id, now_ += 1s);
   now_ += 5s;
   for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
     farm_.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now_);

@@ -116,7 +116,7 @@ class SingleReceiverTest : public testing::Test {
   }
 
   void fail_attempt() {
-    turns_.begin_backoff(kReceiver, is_own_fault_, now_);
+    turns_.begin_backoff(kReceiver, now_);
     turns_.update_receiver(kReceiver, now_);
   }
 
@@ -142,7 +142,6 @@ class SingleReceiverTest : public testing::Test {
   FarmMonitor farm_{Timing{}};
   TurnQueue turns_{state_, state_.partitions[0], farm_};
   TimePoint now_{1h};
-  bool is_own_fault_ = false;  // When an attempt fails.
   std::uint64_t sequence_ = 0;
 };
 
@@ -190,38 +189,25 @@ TEST_F(SingleReceiverTest, GetsOneAttemptAtATimeAfterAFailure) {
   EXPECT_EQ(turns_.get_trusted_count(), 1);
 }
 
-TEST_F(SingleReceiverTest, ATurnStaysDueForOneStride) {
+TEST_F(SingleReceiverTest, TurnsMissedInABackoffStayDueForTwiceTheTolerance) {
+  turns_.set_utilisation(0.5);
+  send_report();
+  measure_backoff();
+  EXPECT_EQ(get_turn_at(6'000'000'000), 0);
+  EXPECT_EQ(get_turn_at(6'600'000'000), 7'000'000'000);
+}
+
+TEST_F(SingleReceiverTest, ATurnOfAReceiverThatWasDownStaysDueForOneStride) {
+  turns_.set_utilisation(0.5);
+  send_report();
+  turns_.update_receiver(kReceiver, now_ += 4s);
   EXPECT_EQ(get_turn_at(1'000'000'000), 0);
   EXPECT_EQ(get_turn_at(1'000'000'001), 1'000'000'000);
-  EXPECT_EQ(get_turn_at(5'600'000'000), 6'000'000'000);
 }
 
-TEST_F(SingleReceiverTest, TurnsForfeitedInABackoffAreMadeUpGradually) {
-  receiver_.capacity_hz = 1e9 / 600;
-  send_report();
-  measure_backoff();
-  EXPECT_EQ(get_turn_at(1200), 1100);
-  turns_.end_backoff(kReceiver);
-  receiver_.next_turn = 1700;
-  for (int count = 0; count < 11; ++count) {
-    const VirtualTime turn = get_turn_at(receiver_.next_turn);
-    EXPECT_EQ(turn, receiver_.next_turn - 100);
-    receiver_.next_turn = turn + 600;
-  }
-  EXPECT_EQ(get_turn_at(receiver_.next_turn), 12 * 600);
-}
-
-TEST_F(SingleReceiverTest, TurnsForfeitedInALongAbsenceAreNotMadeUp) {
-  send_report();
-  measure_backoff();
-  now_ += 3s;
-  EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
-}
-
-TEST_F(SingleReceiverTest, TurnsOfASilentReceiverAreNotMadeUp) {
-  send_report();
-  is_own_fault_ = true;
-  measure_backoff();
+TEST_F(SingleReceiverTest, ARestartedReceiverMakesUpNoTurn) {
+  turns_.set_utilisation(0.5);
+  turns_.record_event(ReceiverRegistered{kReceiver}, now_);
   EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
 }
 
@@ -242,7 +228,7 @@ std::size_t count_returned_receivers(std::uint32_t receiver_count, Duration dura
   const TimePoint start_time{1h};
   for (const auto& [name, id] : state.receiver_ids) {
     farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, start_time);
-    turns.begin_backoff(id, true, start_time - 110ms);
+    turns.begin_backoff(id, start_time - 110ms);
     turns.update_receiver(id, start_time);
   }
   for (Duration time{}; time <= duration; time += 10ms) {
@@ -279,7 +265,7 @@ TEST(TurnQueueTest, ARetryPassesOverAReceiverWhoseLastAttemptFailed) {
   FarmMonitor farm{Timing{}};
   TurnQueue turns(state, state.partitions[0], farm);
   const TimePoint now{1h};
-  turns.begin_backoff(ReceiverId{0}, true, now - 1s);
+  turns.begin_backoff(ReceiverId{0}, now - 1s);
   for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
     farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now);
     turns.update_receiver(id, now);
@@ -310,7 +296,7 @@ class ReturningReceiverTest : public testing::Test {
   }
 
   void register_receiver(std::uint32_t index) {
-    turns_.record_event(ReceiverRegistered{}, now_);
+    turns_.record_event(ReceiverRegistered{ReceiverId{index}}, now_);
     send_report(index);
   }
 
@@ -329,6 +315,7 @@ class ReturningReceiverTest : public testing::Test {
                                           choice.turn,
                                           turns_.get_next_virtual_time(choice, now_)},
                               effects_));
+    turns_.record_event(FrameAssigned{.receiver_id = choice.receiver_id}, now_);
     turns_.update_receiver(choice.receiver_id, now_);
     return to_integer(choice.receiver_id);
   }
@@ -336,6 +323,7 @@ class ReturningReceiverTest : public testing::Test {
   void save_frame(FrameId frame_id) {
     const FrameKey key{kRunId, frame_id};
     EXPECT_TRUE(apply_command(state_, SaveFrame{key, state_.frames.at(key).attempt}, effects_));
+    turns_.update_receiver(*state_.frames.at(key).receiver_id, now_);
   }
 
   ClusterState state_ = make_running_cluster(1, {1, 1, 1, 1});

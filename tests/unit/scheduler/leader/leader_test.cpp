@@ -193,30 +193,28 @@ TEST_F(LeaderTest, GivesAReturningReceiverNoBurst) {
   EXPECT_NEAR(count_assignments(0), 5, 1);
 }
 
-// Receiver 0 fails its first attempt, and forfeits turns in its backoff.
+// Receiver 0 fails one attempt, and misses several turns in its backoff.
 class TurnCompensationTest : public LeaderTest {
  protected:
-  // Returns how many of 90 later frames it gets.
-  std::uint64_t count_later_assignments(std::set<ReceiverId>& faulty_receivers) {
-    start_leader({1, 1, 1});
+  void expect_equal_shares(std::set<ReceiverId>& faulty_receivers) {
+    start_leader({20, 20, 20});
     advance_by(400ms);
+    publish_frames(60, 20ms);
     faulty_receivers = {ReceiverId{0}};
-    while (list_commands<RevokeAttempt>().empty()) publish_frames(1, 40ms);
+    while (list_commands<RevokeAttempt>().empty()) publish_frames(1, 20ms);
     faulty_receivers.clear();
-    publish_frames(20, 5ms);
-    advance_by(100ms);
-    const std::uint64_t earlier_count = count_assignments(0);
-    publish_frames(90, 10ms);
-    return count_assignments(0) - earlier_count;
+    publish_frames(750, 20ms);
+    EXPECT_NEAR(count_assignments(0) - list_commands<RevokeAttempt>().size(), count_assignments(1),
+                1);
   }
 };
 
 TEST_F(TurnCompensationTest, AReceiverWithABadPathGetsItsTurnsBack) {
-  EXPECT_GE(count_later_assignments(receivers_missing_a_piece_), 32);
+  expect_equal_shares(receivers_missing_a_piece_);
 }
 
-TEST_F(TurnCompensationTest, ASilentReceiverDoesNot) {
-  EXPECT_NEAR(count_later_assignments(silent_receivers_), 30, 1);
+TEST_F(TurnCompensationTest, AReceiverThatStallsGetsItsTurnsBack) {
+  expect_equal_shares(silent_receivers_);
 }
 
 TEST_F(LeaderTest, RevokesAnAttemptOnOneBadPath) {
