@@ -13,6 +13,8 @@ Nodes measure their queues (`docs/internals/protocol.md`, "Stated queues"), `Que
 `DropAttribution` names only those nodes, unreachable ones, or a stalled path. Otherwise the drop is `undetermined`.
 The ledger stores the attribution beside the reason. The ranking is deleted.
 
+Later the drops were changed to name their frame's [longest wait](#the-longest-wait).
+
 ## What was tried
 
 | Step | Result |
@@ -94,3 +96,52 @@ therefore blames a link or CPU only on one of these measurements, each over at l
 
 A drop uses the statements of the last 1.6 s. It omits a queue that has lasted at most half as long as another, and
 otherwise prefers the senders, because every frame needs each of them.
+
+## The longest wait
+
+**Problem.** A drop named whatever evidence existed at its moment, by a fixed order of predicates. On stalling hosts that was the wrong
+evidence. A stall is one late timer, so the median lateness missed it, and the sender was `unreachable`. Views that waited for a stalled
+receiver were a queue on its link. One such statement among all receivers named that receiver for frames that had never been assigned
+to it. The senders' silence during the leader's own repeated stalls counted against them, and a log that did not commit was not seen at all.
+
+**Decision.** Everything that can delay a frame is a `SampleMask`: 64 instants of the last frame deadline. Nodes declare their stalls in
+it, `WaitRecorder` records the leader's observations in it, and `DropAttribution` gives each instant of the frame to one cause.
+`docs/internals/protocol.md` has the order. Deleted: `QueueHistory`, the latest outage per sender, the longest failure per frame, the
+search for the longest queue of any receiver, and the rule that an attempt's other missing senders excuse a late piece.
+
+| Option | Verdict |
+|---|---|
+| Visit every waiting frame in each `progress_period` | Rejected on paper: 450,000 visits a second at 45 kHz |
+| A cumulative stall counter per node | Rejected: a new leader has no earlier value, and stalling hosts cause elections |
+| Mark each interval that a stall touches | Rejected: many short stalls would cover all the time. The instants are samples |
+| Take a silence for a stall if the node has stalled before | Rejected: it can be a cut. A stall is a silence until it is declared |
+| A shed frame's own life | Frames that were shed young were `unreachable` or undetermined: 42 of 513 in one run. They now get their backlog's waits |
+| The frame's stalled attempt competes in an overload too | On overloaded receiver links, `status` named healthy senders for 13 drops in each of two runs. It counts only without an overload |
+
+The record costs a frame one store, and a progress report one comparison. The rest runs every 20 or 31 ms, or at a drop. The leader's
+time per frame was not measured again.
+
+48 senders and 280 receivers at 71 Hz for 25 s, on 35 hosts that each stall by `SIGSTOP`, the replicas too. One run each, on a busy machine:
+
+| Stalls | Version | Drops | Named a link | `unreachable` | `missing_piece` without a cause | `cpu` |
+|---|---|---|---|---|---|---|
+| Half of the time, up to 0.7 s | Before | 1,575 | 58 | 296 | 230 | 177 |
+| | After | 1,047 | 0 | 23 | 41 | 519 |
+| 15% of the time, up to 2.5 s | Before | 213 | 8 | 28 | 152 | 25, all receivers |
+| | After | 180 | 0 | 17 | 142 | 20, all senders |
+
+Most other drops were `scheduler_unavailable`. The remaining silent senders were still stalled at the drop. The change does not aim at the
+number of drops.
+
+### Limits without a measurable queue
+
+A rack's uplink or a packet limit has a queue of under a millisecond in the simulator, so no node states it.
+
+| Evidence | Result |
+|---|---|
+| The time for which a sender's due bytes wait for its window | 0 at the limited senders in six simulations, and up to 236 ms at healthy ones behind overloaded receivers on real TCP |
+| The senders whose pieces the attempts lack last, as `link` | Behind one shared limit on real TCP, a healthy sender was last in all attempts for 1.5 s at a time, and then another. That profile equals a limited sender's |
+| The same as `path`, if echoes show no shared queue and the others have as many bytes; from each attempt's last report | 80 `overloaded` seeds: 3.1% undetermined instead of 48.2%, none wrong. A rack of 12 among 48 senders was often missed |
+| From its first report that lacks at most half of the pieces (chosen) | @K48@ |
+
+It needs idle receivers for the echoes: with an attempt on each of 40, 8% were undetermined.

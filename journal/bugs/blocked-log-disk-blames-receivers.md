@@ -16,6 +16,10 @@ discarded. When a quorum can write again, a new term begins.
 It keeps Raft's leadership meanwhile. A step-down would start elections that cannot commit, and after 60 of them a recovery; the library
 also lets no only voter step down. The second term of the timeout keeps a disk that is always slow from ending every term.
 
-**Cost.** A stall of a majority's disks for over 1.15 s costs an election. A shorter one is not detected, and its drops keep their reasons.
+**Cost.** A stall of a majority's disks for over 1.15 s costs an election.
 
-**Tests.** `BlockedQuorumTest`, `BlockedDiskTest`, and `test_only_replica_reports_no_majority_while_its_disk_is_blocked`. None checks the drop reasons.
+**Shorter stalls.** The leader records when its log has committed nothing for 200 ms. That time is no wait for credit, and a frame that
+loses most of its time to it is `scheduler_unavailable`. With disks that always take over 200 ms, a full farm refuses frames later.
+
+**Tests.** `BlockedQuorumTest`, `BlockedDiskTest`, and `test_only_replica_reports_no_majority_while_its_disk_is_blocked`.
+`DropAttributionTest` has `FramesAreNotRefusedWhileABlockedLogHoldsTheCredit` and `FramesThatExpireBecauseOfABlockedLogNameNoNode`.

@@ -1,11 +1,11 @@
-# Open: the checker stops if a run starts late
+# The checker stopped if a run started late
 
 **Found by:** A run of `scenarios/wide.toml` on separate machines, whose `run start` ended after the load had begun.
 
-**How it shows:** The replay of the ledger stops with `KeyError('outside_run')`.
+**How it showed:** The replay of the ledger stopped with `KeyError('outside_run')`.
 
-**Cause:** Not traced. The ledger can drop a frame as `outside_run`, and the checker does not name that reason.
+**Cause:** The checker knew `outside_run` only as the rejection of a piece, but the ledger also drops frames for it.
 
-**Fix:** None tried.
+**Fix:** It is a drop reason. No fault forces it, so such drops are avoidable, and the run fails with a verdict.
 
-**Tests:** None.
+**Test:** `test_frames_that_expire_before_a_late_run_start_are_avoidable_drops`.

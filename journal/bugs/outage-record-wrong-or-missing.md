@@ -10,6 +10,9 @@ switched off, an outage of 1 s had no record.
 **Fix:** The status also has the gap's end, and how much of it was the sender's own pause. The leader ignores a gap that an earlier leader has ended, and a restarted
 replica counts only time in which a sender was running. Only the senders of active runs are awaited.
 
-**Cost:** Two bytes in a status. If most senders are cut off until all replicas have restarted, nothing tells that time from an outage, and it is still counted.
+If most senders are cut off until all replicas have restarted, they cannot tell that time from an outage. While the log lists half of them as absent, the leader
+therefore writes an entry every 300 ms, and a restarted replica begins the outage at the label of the last one.
 
-**Tests:** The last three of `OutageObserverTest`, and `SenderTest.StatusSaysWhichPartOfAGapInTheBatchesWasItsOwnPause`.
+**Cost:** Two bytes in a status, and those empty entries. In that case the duration is up to 300 ms too long, and depends on two replicas' wall clocks.
+
+**Tests:** The last four of `OutageObserverTest`, and `SenderTest.StatusSaysWhichPartOfAGapInTheBatchesWasItsOwnPause`.

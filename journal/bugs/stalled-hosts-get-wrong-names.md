@@ -1,0 +1,14 @@
+# Drops named stalled hosts as unreachable, or for their links
+
+**Found by:** Runs on 33 virtual machines, and an independent tester, a model, that stalled groups of nodes.
+
+**How it showed:** Most drops named nodes without a fault as `unreachable`, `missing_piece` or `link`. The checker counted starved nodes as healthy.
+
+**Cause:** No node measured its stalls, and a drop used any evidence of its moment, whether or not its frame had waited for that.
+
+**Fix:** [The longest wait](../drop-attribution.md#the-longest-wait). Nodes log `cpu_wait`, and the checker accepts such a node's name, except for its link.
+
+**Cost:** One byte in a status or report, or up to ten after a stall, and up to one log line per second. A stall that lasts at the drop is still a silence.
+
+**Tests:** `DropCauseTest`, `DropAttributionTest.AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable` and its neighbours,
+`QueueMonitorTest.EchoesThatWaitForAStalledProcessAreNoQueueOnItsLink`, `test_measured_cpu_wait_justifies_a_name_but_no_drop`.
