@@ -13,6 +13,19 @@ const History& find_history(const std::map<Id, History>& histories, Id id) {
   return entry == histories.end() ? empty : entry->second;
 }
 
+// A stall is declared only at its end. If the declared ones took kSlackShare of the sender's time,
+// and some of the frame's `samples`, they also stand for its silence since. An exit is no stall.
+SampleMask get_sender_stalls(const PolicyContext& context, SenderId sender_id, SampleMask samples,
+                             const SampleGrid& grid) {
+  const SampleHistory& stalls = find_history(context.farm.get_queues().get_senders(), sender_id).stalls;
+  const SenderHealth& sender = context.farm.get_sender(sender_id);
+  const SampleMask declared = stalls.get_samples(grid);
+  const bool is_starved = (declared & samples) != 0 && !sender.has_exited &&
+                          std::popcount(stalls.get_samples({context.timing, sender.status_time})) >
+                              kSlackShare * SampleGrid::kSampleCount;
+  return is_starved ? declared | grid.select_samples(sender.status_time) : declared;
+}
+
 }  // namespace
 
 // Gives each sample to the causes of the first rank that has one for it.
@@ -131,13 +144,16 @@ SampleMask DropAttribution::get_link_samples(const StatedQueues& queues, NodeRol
 void DropAttribution::add_sender_outages(Tally& tally) const {
   const SampleGrid& grid = tally.get_grid();
   const auto& senders = context_.farm.get_queues().get_senders();
+  const auto get_stalls = [&](SenderId id) {
+    return get_sender_stalls(context_, id, tally.get_free_samples(), grid);
+  };
   for (const auto& [id, queues] : senders) {
     if (context_.partition.run.contains_sender(id))
-      tally.add_sender(Attribution::kCpu, id, queues.stalls.get_samples(grid));
+      tally.add_sender(Attribution::kCpu, id, get_stalls(id));
   }
   for (const auto& [id, outages] : waits_.get_sender_outages()) {
     const StatedQueues& queues = find_history(senders, id);
-    SampleMask explained = queues.stalls.get_samples(grid) | queues.cpu.get_samples(grid);
+    SampleMask explained = get_stalls(id) | queues.cpu.get_samples(grid);
     if (context_.farm.get_queues().has_data_contact(id))
       explained |= get_link_samples(queues, NodeRole::kSender, grid);
     tally.add_sender(Attribution::kUnreachable, id, outages.get_samples(grid) & ~explained);
@@ -265,7 +281,7 @@ std::optional<Attribution> DropAttribution::find_sender_cause(SenderId sender_id
   const SampleGrid grid(context_.timing, now);
   const SampleMask samples = grid.select_samples(start_time, end_time);
   const StatedQueues& queues = find_history(context_.farm.get_queues().get_senders(), sender_id);
-  const SampleMask cpu = samples & (queues.stalls.get_samples(grid) | queues.cpu.get_samples(grid));
+  const SampleMask cpu = samples & (get_sender_stalls(context_, sender_id, samples, grid) | queues.cpu.get_samples(grid));
   const SampleMask outages = find_history(waits_.get_sender_outages(), sender_id).get_samples(grid);
   const std::array causes{
       std::pair(std::popcount(cpu), Attribution::kCpu),

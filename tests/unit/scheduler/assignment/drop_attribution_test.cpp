@@ -178,11 +178,11 @@ TEST_F(DropAttributionTest, AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable) {
   edit_report_ = [](ReceiverReport& report) {
     for (SlotReport& slot : report.slots) slot.missing_senders = {SenderId{2}};
   };
-  for (int count = 0; count < 10; ++count) {
+  for (const Duration stall : {400ms, 400ms, 400ms, 400ms, 400ms, 1100ms, 1100ms, 1100ms}) {
     publish_frame(next_frame_id_++);
     meter.end_step(now_, now_);
     up_sender_count_ = 2;
-    advance_by(400ms);
+    advance_by(stall);
     meter.begin_step(now_);
     up_sender_count_ = kSenderCount;
     advance_by(10ms);
