@@ -6,9 +6,12 @@
 
 **Cause:** No node measured its stalls, and a drop used any evidence of its moment, whether or not its frame had waited for that.
 
-**Fix:** [The longest wait](../drop-attribution.md#the-longest-wait). Nodes log `cpu_wait`, and the checker accepts such a node's name, except for its link.
+**Fix:** [The longest wait](../drop-attribution.md#the-longest-wait). Nodes log `cpu_wait`, and the checker accepts such a node's name as `cpu`.
+Its first rule accepted `unreachable` too, which a review showed to hide this bug.
 
-**Cost:** One byte in a status or report, or up to ten after a stall, and up to one log line per second. A stall that lasts at the drop is still a silence.
+**Cost:** One byte in a status or report, or up to ten after a stall, and up to one log line per second.
+
+**Open:** A first long stall that lasts at the drop is a silence, because nothing tells it from a cut.
 
 **Tests:** `DropCauseTest`, `DropAttributionTest.AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable` and its neighbours,
 `QueueMonitorTest.EchoesThatWaitForAStalledProcessAreNoQueueOnItsLink`, `test_measured_cpu_wait_justifies_a_name_but_no_drop`.

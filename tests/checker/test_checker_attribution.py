@@ -74,7 +74,7 @@ def log_cpu_wait(directory, node, time_s):
     [
         (Outcome.TRANSFER_TIMEOUT, "cpu", "sender-1", 8, "correct"),
         (Outcome.MISSING_PIECE, "cpu", "sender-1", 8, "correct"),
-        (Outcome.TRANSFER_TIMEOUT, "unreachable", "sender-1", 8, "correct"),
+        (Outcome.TRANSFER_TIMEOUT, "unreachable", "sender-1", 8, "wrong"),
         (Outcome.TRANSFER_TIMEOUT, "link", "sender-1", 8, "wrong"),
         (Outcome.TRANSFER_TIMEOUT, "cpu", "sender-0", 8, "wrong"),
         (Outcome.MISSING_PIECE, "cpu", "sender-0", 8, "wrong"),

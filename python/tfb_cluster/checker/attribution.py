@@ -41,7 +41,7 @@ def _get_attribution(frame: LedgerFrame) -> str | None:
 def _list_faulty_names(history: History, row: int, overloads: list[Overload]) -> set[str]:
     """The peers of a fault can be unreachable or late, but it overloads only its targets.
 
-    So can a node that has measured a wait for a CPU, which is no queue on its link.
+    A node that has measured a wait for a CPU may be named for that cause, and for no other.
     """
     frame = history.ledger.frames[row]
     has_queue = frame.attribution in ("link", "cpu") or (
@@ -55,7 +55,7 @@ def _list_faulty_names(history: History, row: int, overloads: list[Overload]) ->
             names |= fault.target_names if has_queue else fault.target_names | fault.peer_names
     return names | {
         name
-        for name in ([] if frame.attribution == "link" else frame.responsible_nodes)
+        for name in (frame.responsible_nodes if frame.attribution == "cpu" else [])
         if name in history.cpu_waits and history.cpu_waits[name].overlaps(start_s, drop_s)
     }
 
