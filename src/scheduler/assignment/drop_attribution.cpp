@@ -17,7 +17,8 @@ const History& find_history(const std::map<Id, History>& histories, Id id) {
 // and some of the frame's `samples`, they also stand for its silence since. An exit is no stall.
 SampleMask get_sender_stalls(const PolicyContext& context, SenderId sender_id, SampleMask samples,
                              const SampleGrid& grid) {
-  const SampleHistory& stalls = find_history(context.farm.get_queues().get_senders(), sender_id).stalls;
+  const SampleHistory& stalls =
+      find_history(context.farm.get_queues().get_senders(), sender_id).stalls;
   const SenderHealth& sender = context.farm.get_sender(sender_id);
   const SampleMask declared = stalls.get_samples(grid);
   const bool is_starved = (declared & samples) != 0 && !sender.has_exited &&
@@ -48,6 +49,9 @@ class DropAttribution::Tally {
     add_node(receiver_causes_.at(to_integer(attribution)), to_integer(id), samples);
   }
   void end_rank() { free_samples_ &= ~taken_samples_; }
+  SampleMask get_receiver_samples(Attribution attribution) const {
+    return receiver_causes_.at(to_integer(attribution)).samples;
+  }
   SampleMask get_free_samples() const { return free_samples_; }
 
   // It names the senders that have over half as many samples as the first, or the first receiver.
@@ -144,19 +148,15 @@ SampleMask DropAttribution::get_link_samples(const StatedQueues& queues, NodeRol
 void DropAttribution::add_sender_outages(Tally& tally) const {
   const SampleGrid& grid = tally.get_grid();
   const auto& senders = context_.farm.get_queues().get_senders();
-  const auto get_stalls = [&](SenderId id) {
-    return get_sender_stalls(context_, id, tally.get_free_samples(), grid);
-  };
-  for (const auto& [id, queues] : senders) {
-    if (context_.partition.run.contains_sender(id))
-      tally.add_sender(Attribution::kCpu, id, get_stalls(id));
-  }
-  for (const auto& [id, outages] : waits_.get_sender_outages()) {
+  for (const auto& [id, history] : waits_.get_sender_outages()) {
     const StatedQueues& queues = find_history(senders, id);
-    SampleMask explained = get_stalls(id) | queues.cpu.get_samples(grid);
+    const SampleMask outages = history.get_samples(grid);
+    const SampleMask stalls = get_sender_stalls(context_, id, tally.get_free_samples(), grid);
+    SampleMask explained = stalls | queues.cpu.get_samples(grid);
     if (context_.farm.get_queues().has_data_contact(id))
       explained |= get_link_samples(queues, NodeRole::kSender, grid);
-    tally.add_sender(Attribution::kUnreachable, id, outages.get_samples(grid) & ~explained);
+    tally.add_sender(Attribution::kCpu, id, outages & stalls);
+    tally.add_sender(Attribution::kUnreachable, id, outages & ~explained);
   }
   tally.end_rank();
 }
@@ -235,11 +235,30 @@ DropAttribution::Result DropAttribution::tally_waits(
   add_sender_outages(tally);
   for (const auto& [id, outages] : waits_.get_receiver_outages())
     add_silence(id, outages.get_samples(grid));
+  const WaitRecorder::SlowPaths& paths = waits_.get_slow_paths();
+  // A receiver's queue also slows some senders more than others.
+  const SampleMask slow_samples =
+      bottleneck_.receiver_id && bottleneck_.attribution == Attribution::kLink
+          ? 0
+          : paths.history.get_samples(grid);
   add_sender_queues(tally);
+  tally.restrict_senders(paths.senders, slow_samples);
   for (const AttemptMonitor::Failure& failure : failures)
     add_receiver_waits(failure.receiver_id, get_samples(failure), tally);
-  for (const auto& [id, history] : waits_.get_awaited_receivers())
-    add_receiver_waits(id, history.get_samples(grid) & ~stall_samples, tally);
+  // Few receivers state a queue that they all have, so a statement also counts between attempts.
+  for (const auto& [id, history] : waits_.get_awaited_receivers()) {
+    const SampleMask awaited = history.get_samples(grid) & samples;
+    if (awaited == 0) continue;
+    const StatedQueues& queues = find_history(context_.farm.get_queues().get_receivers(), id);
+    add_receiver_waits(
+        id, (awaited | queues.link.get_samples(grid)) & ~(stall_samples | slow_samples), tally);
+  }
+  // A stall that is too short for an outage delays nothing while the pieces wait for a link.
+  const SampleMask link_samples = tally.get_receiver_samples(Attribution::kLink);
+  for (const auto& [id, queues] : context_.farm.get_queues().get_senders()) {
+    if (context_.partition.run.contains_sender(id))
+      tally.add_sender(Attribution::kCpu, id, queues.stalls.get_samples(grid) & ~link_samples);
+  }
   tally.end_rank();
   Result result = tally.find_longest_cause();
   const Duration min_duration = scale_duration(grid.get_duration(samples), kSlackShare);
@@ -252,8 +271,7 @@ DropAttribution::Result DropAttribution::tally_waits(
   }
   if (result.duration > min_duration) return result;
   // This locates the wait least well, so it does not compete with the others.
-  const WaitRecorder::SlowPaths& paths = waits_.get_slow_paths();
-  const Duration duration = grid.get_duration(samples & paths.history.get_samples(grid));
+  const Duration duration = grid.get_duration(samples & slow_samples);
   if (duration <= min_duration) return {};
   return {Attribution::kPath, paths.senders, paths.receiver_id, duration};
 }
@@ -281,7 +299,8 @@ std::optional<Attribution> DropAttribution::find_sender_cause(SenderId sender_id
   const SampleGrid grid(context_.timing, now);
   const SampleMask samples = grid.select_samples(start_time, end_time);
   const StatedQueues& queues = find_history(context_.farm.get_queues().get_senders(), sender_id);
-  const SampleMask cpu = samples & (get_sender_stalls(context_, sender_id, samples, grid) | queues.cpu.get_samples(grid));
+  const SampleMask cpu = samples & (get_sender_stalls(context_, sender_id, samples, grid) |
+                                    queues.cpu.get_samples(grid));
   const SampleMask outages = find_history(waits_.get_sender_outages(), sender_id).get_samples(grid);
   const std::array causes{
       std::pair(std::popcount(cpu), Attribution::kCpu),

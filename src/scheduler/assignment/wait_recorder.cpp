@@ -10,8 +10,9 @@ namespace {
 
 constexpr std::size_t kAwaitedAttemptCount = 8;
 constexpr std::size_t kLastPiecesSampleCount = 32;
-// Among equal senders, none is last in this many samples, and this many times as often as most.
-constexpr std::size_t kMinLastCount = kLastPiecesSampleCount / 4;
+// Among equal senders, none is last in this many samples and in three of four, and this many times
+// as often as most.
+constexpr std::size_t kMinLastCount = kLastPiecesSampleCount / 2;
 constexpr std::size_t kMinLastFactor = 4;
 
 // Those that the receiver cannot connect to, or that have stalled one of its attempts.
@@ -113,7 +114,7 @@ std::vector<SenderId> WaitRecorder::list_slow_senders() const {
   std::vector<SenderId> senders = context_.partition.run.senders;
   if (senders.empty()) return {};
   const SenderId last_id = std::ranges::max(senders, {}, get_count);
-  if (get_count(last_id) < kMinLastCount) return {};
+  if (get_count(last_id) < std::max(kMinLastCount, last_pieces_.size() * 3 / 4)) return {};
   std::erase_if(senders, [&](SenderId id) { return get_rate(id) < get_rate(last_id) / 4 * 3; });
   const auto quick_count = std::ranges::count_if(
       senders, [&](SenderId id) { return kMinLastFactor * get_count(id) <= get_count(last_id); });

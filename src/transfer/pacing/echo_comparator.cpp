@@ -32,14 +32,22 @@ void EchoComparator::record_echo(ReceiverId receiver_id, TimePoint request_time,
   if (!differences_) {
     if (difference <= kMaxQueueTime) return;
     differences_.emplace(kQueueWindow, kMinDelaySampleCount);
+    first_request_time_ = request_time;
+    slow_count_ = 0;
   }
+  slow_count_ += difference > kMaxQueueTime;
   differences_->add_sample(difference, now);
   if (differences_->find_quantile(0.5, now).value_or(Duration::max()) <= kMaxQueueTime)
     differences_.reset();
 }
 
 std::optional<ReceiverId> EchoComparator::find_queued_receiver(TimePoint now) const {
-  if (!differences_ || !differences_->find_quantile(0.5, now)) return std::nullopt;
+  if (!differences_) return std::nullopt;
+  // Behind a long queue, each sample takes long, and the first ones already decide the median.
+  const bool is_decided = 2 * slow_count_ > kMinDelaySampleCount &&
+                          now - first_request_time_ >= kQueueWindow &&
+                          now - request_time_ < kQueueWindow;
+  if (!is_decided && !differences_->find_quantile(0.5, now)) return std::nullopt;
   return echoes_[0].receiver_id;
 }
 

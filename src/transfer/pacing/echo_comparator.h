@@ -34,6 +34,9 @@ class EchoComparator {
   std::array<Echo, 2> echoes_;  // The candidate's and the reference's.
   TimePoint request_time_ = kLongAgo;
   std::optional<DelayWindow> differences_;  // Empty without a candidate.
+  // The candidate's first request, and in how many comparisons it has been the slower since.
+  TimePoint first_request_time_ = kLongAgo;
+  std::size_t slow_count_ = 0;
 };
 
 }  // namespace tfb

@@ -147,6 +147,12 @@ TEST_F(DropAttributionTest, SendersWithLateTimersAreNamedForTheirCpu) {
   expect_overload_attribution(Attribution::kCpu, {SenderId{1}, SenderId{2}});
 }
 
+TEST_F(DropAttributionTest, ShortStallsAreNotNamedBesideAFullLink) {
+  state_sender_queues(
+      {{SenderId{1}, {.stall_samples = 0x7777777777777777}}, {SenderId{2}, kOverloadedLink}});
+  expect_overload_attribution(Attribution::kLink, {SenderId{2}});
+}
+
 TEST_F(DropAttributionTest, AShortQueueIsNotNamedBesideALastingOne) {
   edit_status_ = [this](SenderStatus& status) {
     if (status.sender_id == SenderId{1} || now_.time_since_epoch() % 3s > 2900ms)
