@@ -45,7 +45,13 @@ std::vector<EchoRequest> EchoProber::take_requests(const Filter& is_idle, const 
   // The echoes of a sender that waits for a CPU show nothing about the network, and add load.
   if (create_report(now).has_cpu_queue()) return requests;
   if (const auto id = select_receiver(is_idle)) requests.push_back({*id, create_timestamp(now)});
-  if (now < comparison_end_time_) add_comparison(is_idle, is_drained, now, requests);
+  if (now < comparison_end_time_) {
+    add_comparison(is_idle, is_drained, now, requests);
+  } else if (const auto id = requests.empty() ? select_receiver(is_drained) : std::nullopt) {
+    requests.push_back({*id, create_timestamp(now)});
+    Path& path = paths_[to_integer(*id)];
+    path.busy_request_time = path.drained_request_time = now;
+  }
   return requests;
 }
 
@@ -107,6 +113,7 @@ bool EchoProber::record_echo(ReceiverId receiver_id, std::uint64_t timestamp, Du
   path.min_round_trip = std::min(path.min_round_trip, round_trip);
   const Duration delay = round_trip - path.min_round_trip;
   if (now - round_trip > path.busy_request_time) echo_delays_.add_sample(delay, now);
+  if (now - round_trip == path.drained_request_time) drained_delays_.add_sample(delay, now);
   for (EchoComparator& comparator : comparators_)
     comparator.record_echo(receiver_id, now - round_trip, delay - answer_delay, now);
   return true;
@@ -117,8 +124,11 @@ QueueReport EchoProber::create_report(TimePoint now) const {
   report.timer_lateness = to_microseconds(timer_lateness_.find_quantile(0.5, now).value_or(0ns));
   const auto minimum = echo_delays_.find_quantile(0, now);
   const auto median = echo_delays_.find_quantile(0.5, now);
-  if (minimum && median)
+  if (minimum && median) {
     report.data_path_delay = {to_microseconds(*minimum), to_microseconds(*median)};
+  } else if (const auto drained_median = drained_delays_.find_quantile(0.5, now)) {
+    report.data_path_delay = {0us, to_microseconds(*drained_median)};
+  }
   for (const EchoComparator& comparator : comparators_) {
     if (const auto id = comparator.find_queued_receiver(now)) report.queued_receiver_id = id;
   }

@@ -50,7 +50,8 @@ class EchoProber {
   struct Path {
     Incarnation incarnation{};
     Duration min_round_trip = Duration::max();
-    TimePoint busy_request_time = kLongAgo;  // Of the latest request while it had an attempt.
+    TimePoint busy_request_time = kLongAgo;     // Of the latest request while it had an attempt.
+    TimePoint drained_request_time = kLongAgo;  // Of the latest for drained_delays_.
   };
 
   std::optional<ReceiverId> select_receiver(const Filter& filter);
@@ -66,6 +67,8 @@ class EchoProber {
   TimePoint comparison_end_time_ = kLongAgo;
   double rotation_phase_ = 0;  // From 0 to 1, over the receivers.
   DelayWindow echo_delays_{kQueueWindow, kSampleCount};
+  // While no receiver is idle. They may have met a receiver's queue, so they can only show none.
+  DelayWindow drained_delays_{kQueueWindow, kSampleCount};
   DelayWindow timer_lateness_{kQueueWindow, kMinDelaySampleCount};
 };
 

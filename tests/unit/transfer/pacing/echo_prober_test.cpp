@@ -1,5 +1,6 @@
 #include "transfer/pacing/echo_prober.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -50,13 +51,17 @@ class EchoProberTest : public testing::Test {
         const auto [id, timestamp] = echo.mapped();
         EXPECT_TRUE(prober_.record_echo(id, timestamp, is_idle(id) ? 0ms : answer_delay_, now_));
       }
-      if (const auto id = prober_.create_report(now_).queued_receiver_id) receivers.insert(*id);
+      if (const auto id = prober_.create_report(now_).queued_receiver_id) {
+        receivers.insert(*id);
+        statement_time_ = std::min(statement_time_, now_);
+      }
     }
     return receivers;
   }
 
   EchoProber prober_;
   Duration answer_delay_{};
+  TimePoint statement_time_ = kNever;  // The first in collect_queued_receivers.
   TimePoint now_{1h};
 };
 
@@ -105,6 +110,36 @@ TEST_F(EchoProberTest, ComparesReceiversThatAllHaveAnAttempt) {
   EXPECT_FALSE(receivers.empty());
   for (const ReceiverId id : receivers) EXPECT_EQ(get_delay(id), 90ms);
   EXPECT_FALSE(prober_.create_report(now_).data_path_delay);
+}
+
+TEST_F(EchoProberTest, ThreeEchoesStateALongQueue) {
+  const TimePoint start_time = now_;
+  collect_queued_receivers([](ReceiverId id) { return is_idle_receiver(id) ? 0ms : 300ms; },
+                           is_idle_receiver);
+  EXPECT_LT(statement_time_ - start_time, 1s);
+}
+
+// The comparisons begin at a frame's age of 0.5 s, and it is dropped at 1.7 s.
+TEST_F(EchoProberTest, KnownIssueQueuesBeforeAllReceiversAreStatedAfterTheFirstDrops) {
+  const TimePoint start_time = now_;
+  collect_queued_receivers([](ReceiverId id) { return to_integer(id) % 2 == 0 ? 390ms : 300ms; },
+                           reject_receiver);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(statement_time_ - start_time, 1200ms), "statement_time_");
+}
+
+TEST_F(EchoProberTest, DrainedConnectionsShowAClearPathButNoQueueIfNoReceiverIsIdle) {
+  for (const Duration delay : {0ms, 20ms}) {
+    prober_.record_piece_age(1s, /*starts_comparisons=*/false, now_);
+    for (std::size_t count = 0; count < 2 * EchoProber::kSampleCount; ++count) {
+      now_ = prober_.get_next_deadline();
+      const EchoRequest request =
+          prober_.take_requests(reject_receiver, accept_receiver, now_).at(0);
+      now_ += 5ms + delay;
+      EXPECT_TRUE(prober_.record_echo(request.receiver_id, request.timestamp, 0ms, now_));
+    }
+    EXPECT_EQ(prober_.create_report(now_).data_path_delay.value().median, delay);
+    EXPECT_EQ(prober_.create_report(now_).data_path_delay.value().minimum, 0ms);
+  }
 }
 
 TEST_F(EchoProberTest, AChangingQueueOnEveryPathNamesNoReceiver) {
