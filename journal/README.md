@@ -38,7 +38,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [consecutive-outages](consecutive-outages.md): Building frames through consecutive sender outages.
 - [long-wire-times](long-wire-times.md): Frames that have time for only two attempts.
 - [flow-control-seeds](flow-control-seeds.md): What failing simulator seeds changed in flow control.
-- [drop-attribution](drop-attribution.md): Which nodes a drop names.
+- [drop-attribution](drop-attribution.md): Which nodes a drop names, and the record of what frames wait for.
 - [tuning-constants](tuning-constants.md): The constants outside the two tuning headers.
 
 ## Transfer and connections

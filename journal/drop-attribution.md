@@ -114,7 +114,9 @@ search for the longest queue of any receiver, and the rule that an attempt's oth
 | Visit every waiting frame in each `progress_period` | Rejected on paper: 450,000 visits a second at 45 kHz |
 | A cumulative stall counter per node | Rejected: a new leader has no earlier value, and stalling hosts cause elections |
 | Mark each interval that a stall touches | Rejected: many short stalls would cover all the time. The instants are samples |
-| Take a silence for a stall if the node has stalled before | Rejected: it can be a cut. A stall is a silence until it is declared |
+| A stall is a silence until it is declared | A sender at `nice 19` beside three busy loops stalled for about 1 s at a time, and 1,499 of 4,124 drops were `unreachable` (1,880 of 4,007 before) |
+| Its silence is a stall if it had stalled for a quarter of its time, partly in the frame's life (chosen) | None of 4,870. Another 2,615 were `missing_piece` without a cause, in one stall of 3 s |
+| Any stall of a sender ranks before the links | With nine clusters on four CPUs, short stalls of other senders took the drops of one's overloaded link. Only an outage ranks there now |
 | A shed frame's own life | Frames that were shed young were `unreachable` or undetermined: 42 of 513 in one run. They now get their backlog's waits |
 | The frame's stalled attempt competes in an overload too | On overloaded receiver links, `status` named healthy senders for 13 drops in each of two runs. It counts only without an overload |
 
@@ -127,6 +129,7 @@ time per frame was not measured again.
 |---|---|---|---|---|---|---|
 | Half of the time, up to 0.7 s | Before | 1,575 | 58 | 296 | 230 | 177 |
 | | After | 1,047 | 0 | 23 | 41 | 519 |
+| | After, final version | 1,121 | 0 | 0 | 51 | 605 |
 | 15% of the time, up to 2.5 s | Before | 213 | 8 | 28 | 152 | 25, all receivers |
 | | After | 180 | 0 | 17 | 142 | 20, all senders |
 
@@ -142,6 +145,12 @@ A rack's uplink or a packet limit has a queue of under a millisecond in the simu
 | The time for which a sender's due bytes wait for its window | 0 at the limited senders in six simulations, and up to 236 ms at healthy ones behind overloaded receivers on real TCP |
 | The senders whose pieces the attempts lack last, as `link` | Behind one shared limit on real TCP, a healthy sender was last in all attempts for 1.5 s at a time, and then another. That profile equals a limited sender's |
 | The same as `path`, if echoes show no shared queue and the others have as many bytes; from each attempt's last report | 80 `overloaded` seeds: 3.1% undetermined instead of 48.2%, none wrong. A rack of 12 among 48 senders was often missed |
-| From its first report that lacks at most half of the pieces (chosen) | @K48@ |
+| From its first report that lacks at most half of the pieces | 60 other seeds: 4.0%. But one of 12 receiver overloads on real TCP gave 144 drops such a path |
+| Only if that holds in three of four attempts, and no receiver states a queue | None in 37 such runs. 100 other seeds: 7.8%, mostly in farms without an idle receiver for the echoes |
+| Those senders then probe a connection without unacknowledged bytes, which can show only that there is no queue (chosen) | 100 further seeds: 0.6%, none wrong. Four missed the goodput, all behind a sender's own link, as three of 80 had before. Six shared limits on real TCP stayed undetermined |
 
-It needs idle receivers for the echoes: with an attempt on each of 40, 8% were undetermined.
+A limit on one sender's data network had no undetermined drop in 19 runs, because its path is known before its statement.
+
+On the receivers' data network, one echo takes up to 0.4 s, and five were needed. Now three late ones decide, and a statement counts between
+that receiver's attempts too. The undetermined share was 38% in 10 runs before, and 7% in 12 less crowded runs afterwards; six of those exceeded 5%.
+Also starting the comparisons when a transfer ends late gave 18% beside the 38%. That was dropped, because slow links would be probed all the time.
