@@ -62,7 +62,7 @@ def run_balance_test(program, name):
 
 @mark_open_bug("when faults change the healthy receivers, a small share can be missed")
 def test_small_shares_stay_within_their_bound():
-    run_seeds("balance", 207, 600, ["P5:"])
+    run_seeds("balance", 8400799, 600, ["P5:"])
 
 
 @mark_open_bug("above 1 kHz, one turn can exceed the bound of a window that is mostly idle")
