@@ -57,14 +57,11 @@ inline constexpr Duration kReconnectTime = 300ms;
 
 // Balance.
 
-// One turn, or the turns that are made up after a failed path, may be this part of the tolerance.
+// One turn may be this part of the tolerance.
 // Whole frames use the rest.
 inline constexpr double kToleranceShare = 0.4;
 inline constexpr Duration kMaxTurnDuration =
     scale_duration(kBalanceWindow, kBalanceTolerance* kToleranceShare);
-// While it makes up for forfeited turns, a receiver's strides are shorter by one part in this many,
-// which uses the spare capacity of a farm at 83% load.
-inline constexpr int kStrideReductionDivisor = 6;
 // Receivers that return together get their late turns this far apart, so that one host gets a ninth
 // of the real rate.
 inline constexpr Duration kReturnGap = 25ms;
