@@ -102,12 +102,19 @@ void BackupTable::apply_view(const ReceiverView& view) {
   summary_.reset();
   boost::unordered_flat_map<AttemptId, const ListedFrame*> listed_backups(view.backups.size());
   for (const ListedFrame& listed : view.backups) listed_backups.emplace(listed.attempt, &listed);
+  const std::size_t previous_count = backups_.size();
   for (auto next = backups_.begin(); next != backups_.end();) {
     const auto entry = next++;
     auto& [attempt, backup] = *entry;
     const auto listed = listed_backups.find(attempt);
     backup.is_listed = listed != listed_backups.end() && backup.is_copy_of(*listed->second);
     if (!backup.is_listed) handle_unlisted_backup(entry, view);
+  }
+  // The leader ignores the claims of a report that precedes a discard.
+  if (backups_.size() < previous_count) {
+    is_changed_ |= std::ranges::any_of(backups_, [](const auto& entry) {
+      return entry.second.is_unconfirmed && !entry.second.verdict;
+    });
   }
   restored_run_position_ = view.restored_run_position;
   collision_reports_.clear();

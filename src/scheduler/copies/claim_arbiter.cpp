@@ -102,6 +102,10 @@ void ClaimArbiter::decide_claims(const ReceiverReport& report, const ReleaseLook
 std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& report,
                                                      const CopyClaim& claim,
                                                      const ReleaseLookup& lookup, TimePoint now) {
+  if (!claim.is_slot() &&
+      report.view_position < state_.get_receiver(report.receiver_id).discard_position) {
+    return std::nullopt;
+  }
   const AttachCopy copy{report.receiver_id, report.incarnation, claim};
   if (is_copy_of_listed_frame(state_, claim)) {
     if (claim.is_slot() && must_keep_owner(copy, now))

@@ -58,8 +58,9 @@ bool Transition::operator()(const DiscardBackup& command) {
     return false;
   }
   const ReceiverId holder_id = backup->holder_id;
-  backups.erase(backup);
   ReceiverRecord& holder = change_receiver(holder_id);
+  if (backup->is_saved && backup->source_id == holder_id) holder.discard_position = position_;
+  backups.erase(backup);
   remove_open_backup(holder, command.attempt);
   if (frame->copies.find_backup(holder_id) == nullptr) std::erase(holder.backups, command.key);
   return emit_event(BackupDiscarded{command.key, command.attempt, holder_id, command.cause});

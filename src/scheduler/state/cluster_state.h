@@ -121,6 +121,9 @@ struct ReceiverRecord {
   std::vector<OpenAttempt> open_attempts;  // Of `frames`. See Transition::set_attempt.
   std::vector<OpenBackup> open_backups;
   LogPosition host_position = 0;  // Of the latest registration on another host than before.
+  // Of the latest discard of a backup that a claim may have attached. An earlier report may still
+  // claim that file, which the receiver has deleted since.
+  LogPosition discard_position = 0;
 };
 
 // A frame from its first assignment to its release or drop.

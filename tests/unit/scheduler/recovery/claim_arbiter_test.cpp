@@ -116,6 +116,15 @@ class ClaimArbiterTest : public ForkedLogTest {
   std::uint64_t sequence_ = 0;
 };
 
+TEST_F(ClaimArbiterTest, ReportFromBeforeTheDiscardOfAnAttachedBackupDoesNotAttachItAgain) {
+  const CopyClaim claim = make_backup_claim(save_frame_in_both_logs());
+  expect_listing(claim);
+  ASSERT_TRUE(kept_.commit_command(
+      DiscardBackup{claim.key, kBackupAttempt, BackupDiscardCause::kFileLost}));
+  arbiter_.handle_report(farm_.get_receiver(kClaimantId).report, now_);
+  EXPECT_FALSE(is_listed(claim));
+}
+
 TEST_F(ClaimArbiterTest, SlotAndBackupOfARestoredFrameAreListed) {
   const CopyClaim claim = save_lost_frame();
   kept_.restore_decisions({lost_.summary});
