@@ -27,5 +27,16 @@ because it can be claimed again. The stricter check failed 8 of the first 1,000 
 [resolved conflicts](copy-claims.md#what-the-first-implementation-missed).
 
 [simulator.md](simulator.md#planted-bugs) has the planted bugs and the seeds that each needs. Two others failed none
-of 2,693 seeds, and have unit tests instead: a receiver that confirms its copy by the key alone, and a leader that deletes a
-copy after a release of other bytes with its key. The profile rarely gives one key two contents that both survive.
+of 2,693 seeds, because the profile rarely gave one key two contents that both survive.
+
+## Repeated frame ids
+
+One seed in eight now begins with that case: only absent receivers remember the latest frames, and the readouts publish their ids again in the
+same run. In half of these, a second recovery leaves the new frames without owners while only those receivers are present.
+
+| Planted bug | Failed, of 60 such seeds |
+|---|---|
+| The leader deletes a copy after a release of other bytes with its key | 12 |
+| A receiver confirms its slot or backup by the key alone | 0. It needs a view that lists the other content on that very receiver, which the second recovery was meant to cause. It keeps its unit tests. |
+
+The unchanged code failed one of them: [an adoption beside other bytes in transfer](bugs/adoption-confirms-other-bytes.md).

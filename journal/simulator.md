@@ -230,4 +230,5 @@ of `tests/unit/simulation/recovery_test.cpp`.
 | `keep_pieces_in_the_continued_run` | 134 | avoidable drop |
 | `deliver_a_rejected_copy` | 43, `recovery` profile | wrong bytes |
 | `delete_a_backup_that_a_recovered_log_omits` | 25, `recovery` profile | last copy |
+| `delete_a_copy_after_the_release_of_other_bytes` | 29, `recovery` profile | last copy |
 | `leave_a_backup_that_the_log_can_adopt` | 8, `recovery` profile | remaining file |

@@ -48,6 +48,10 @@ struct SeriesOrder {
 };
 
 struct FrameHistory {
+  bool may_lack_pieces() const {
+    return are_pieces_retained ? has_released_piece : are_pieces_released;
+  }
+
   // From the ledger.
   std::vector<AssignmentHistory> assignments;
   AttemptId current_attempt{};             // Assigned, and neither revoked nor saved.
@@ -65,6 +69,7 @@ struct FrameHistory {
   bool may_have_unlisted_copy = false;
   bool are_pieces_released = false;
   bool has_released_piece = false;             // A sender has applied a release.
+  bool are_pieces_retained = false;            // The latest release is withdrawn.
   std::map<AttemptId, BackupHistory> backups;  // Assigned, and not discarded.
 
   // From the readouts.

@@ -485,7 +485,7 @@ void LedgerChecker::check_event(const FrameReleased& event) {
   require_property(frame.owner_index && !std::exchange(frame.is_released, true),
                    "P1: {} is released twice, or was never saved", event.key);
   const bool is_sender_copy_gone =
-      frame.is_piece_destroyed || frame.are_pieces_released || scenario_.release_on_saved;
+      frame.is_piece_destroyed || frame.may_lack_pieces() || scenario_.release_on_saved;
   if (event.result == ReleaseResult::kFailed) check_failure(event.key);
   frame.is_lost = event.result == ReleaseResult::kLost;
   const bool is_justified[] = {frame.is_reconstructed, frame.is_quarantined,

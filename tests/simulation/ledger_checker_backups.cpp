@@ -80,6 +80,7 @@ void LedgerChecker::check_event(const PiecesReleased& event) {
                    "P7: the senders release their complete copy of {}, which has no backup",
                    event.key);
   frame.are_pieces_released = true;
+  frame.are_pieces_retained = false;
 }
 
 // FrameHistory::are_pieces_released stays set, because other senders may apply that release.
@@ -88,6 +89,7 @@ void LedgerChecker::check_event(const PiecesRetained& event) {
   ++history_.event_counts["pieces_retained"];
   require_property(history_.frames[event.key].are_pieces_released,
                    "ledger: the senders retain {}, which they have not released", event.key);
+  history_.frames[event.key].are_pieces_retained = true;
 }
 
 }  // namespace tfb::simulation

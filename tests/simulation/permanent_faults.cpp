@@ -130,10 +130,9 @@ void check_backups(const ClusterContext& context) {
         std::ranges::count_if(context.receivers, [&, key = key](const ReceiverHost* host) {
           return is_reachable(context, *host) && host->has_backup(key);
         });
-    const bool has_source = backup_count > 0 ||
-                            (is_reachable(context, owner) && owner.has_sealed_slot(key)) ||
-                            !(frame.are_pieces_released || frame.is_piece_destroyed ||
-                              context.scenario.release_on_saved);
+    const bool has_source =
+        backup_count > 0 || (is_reachable(context, owner) && owner.has_sealed_slot(key)) ||
+        !(frame.may_lack_pieces() || frame.is_piece_destroyed || context.scenario.release_on_saved);
     const auto holder_count =
         healthy_count - (is_healthy(context.history.receivers[*frame.owner_index]) ? 1 : 0);
     const auto expected_count = has_source ? std::min<std::ptrdiff_t>(holder_count, 2) : 0;

@@ -128,17 +128,16 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
     }
     if (const auto action = decide_by_ledger(claim, lookup)) return action;
   }
+  // The senders have sent pieces with this key, and would report them as saved after an adoption.
+  // Only the save of those pieces shows whether they are this copy's content.
+  const FrameRecord* frame = state_.find_frame(claim.key);
+  if (frame != nullptr && !frame->is_saved && frame->receiver_id != copy.receiver_id)
+    return std::nullopt;
   if (can_adopt_frame(state_, claim)) {
     if (claim.is_slot()) disown_unplaced_frames(report, now);
     propose_command_(AdoptFrame{copy}, now);
     return std::nullopt;
   }
-  // Another receiver's attempt may save the same content.
-  const FrameRecord* frame = state_.find_frame(claim.key);
-  const bool is_building_elsewhere =
-      frame != nullptr && !frame->is_saved &&
-      frame->receiver_id.value_or(copy.receiver_id) != copy.receiver_id;
-  if (is_building_elsewhere) return std::nullopt;
   return reject_claim(state_, claim);
 }
 

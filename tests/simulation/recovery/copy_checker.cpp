@@ -47,6 +47,7 @@ std::optional<FrameCopy> CopyChecker::find_sent_copy(const FrameSaved& save) con
   for (const auto& [serial, frame] : frames) {
     if (frame.stamped_key.frame_id != save.key.frame_id) continue;
     for (const RunInfo& run : run_records_) {
+      if (run.run_id != save.key.run_id) continue;
       const SenderOrder& order = sender_orders_.at(run.run_uid);
       const std::vector<SenderId>& sender_ids = run.get_senders(save.key.frame_id);
       FrameCopy copy{save.key, run.run_uid};

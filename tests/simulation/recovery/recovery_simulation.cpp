@@ -13,7 +13,8 @@ class RecoverySimulation final : public ForkingSimulation {
       : ForkingSimulation(seed,
                           make_recovery_shape(seed, seed % 4 == 0 ? 8 << 10 : 128 << 10, profile),
                           trace_level),
-        has_jobs_(profile == Profile::kRecoveryJobs) {
+        has_jobs_(profile == Profile::kRecoveryJobs),
+        repeats_frame_ids_(seed % 8 == 5 && profile != Profile::kRecoveryRuns) {
     if (profile == Profile::kRecoveryRuns) concurrent_runs_.emplace(cluster_, random_);
   }
 
@@ -24,6 +25,7 @@ class RecoverySimulation final : public ForkingSimulation {
     generate_frame();
     start_run(kCommandTimeout);
     if (concurrent_runs_) start_run(kCommandTimeout);
+    if (repeats_frame_ids_) repeat_frame_ids();
     for (std::uint32_t count = random_.draw_integer(1, 4); count > 0; --count) {
       run_steps();
       lose_decisions();
@@ -221,6 +223,51 @@ class RecoverySimulation final : public ForkingSimulation {
     wait_for_replicas();
   }
 
+  // Only absent receivers remember the latest frames, whose ids the readouts then publish again
+  // with other bytes, in the same run.
+  void repeat_frame_ids() {
+    record_step("repeat_frame_ids", fmt::format("from {}", next_key_));
+    const ReplicaDisk disk{cluster_.replicas[0].log, cluster_.replicas[0].ledger};
+    const FrameKey first_key = next_key_;
+    set_workers(0.3);
+    environment_.run_for(20 * frame_period_);
+    if (random_.draw_bool(0.5)) cause_backups();
+    for (ForkingReceiver& host : cluster_.receivers) {
+      if (!host.slots.empty() || !host.backups.empty()) remove_node(host);
+    }
+    for (ForkingSender& host : cluster_.senders) wipe_sender(host);
+    const bool was_publishing = std::exchange(is_publishing_, false);
+    recover_from_disk(disk);
+    next_key_ = first_key;
+    is_publishing_ = was_publishing;
+    set_workers(random_.draw_element({0.0, 0.5, 1.0}));
+    environment_.run_for(20 * frame_period_);
+    if (random_.draw_bool(0.5)) return;
+    // The new frames then need owners among the receivers that have the former ones.
+    std::vector<Host*> owners;
+    for (Host& host : cluster_.receivers) {
+      if (!is_absent(host)) owners.push_back(&host);
+    }
+    for (const Host& host : cluster_.replicas) host.kill_process();
+    return_nodes(1);
+    for (Host* host : owners) kill_node(*host);
+    recover_from_disk(disk);
+  }
+
+  void recover_from_disk(const ReplicaDisk& disk) {
+    for (ForkingReplica& host : cluster_.replicas) {
+      host.kill_process();
+      host.wipe_disk();
+    }
+    ForkingReplica& survivor = cluster_.replicas[0];
+    survivor.log = disk.log;
+    survivor.ledger = disk.ledger;
+    survivor.force_recovery();
+    for (Host& host : cluster_.replicas) host.start_process();
+    wait_for_replicas();
+    environment_.run_for(4s);
+  }
+
   // Returns true if they recover without a command.
   bool roll_back_replicas() {
     const std::size_t copy_index = random_.draw_bits() % (replica_copies_.size() + 1);
@@ -285,6 +332,7 @@ class RecoverySimulation final : public ForkingSimulation {
   }
 
   const bool has_jobs_;
+  const bool repeats_frame_ids_;
   const Duration frame_period_ = random_.draw_log_duration(10ms, 100ms);
   std::optional<ConcurrentRunControl> concurrent_runs_;  // It replaces the next two.
   bool is_publishing_ = false;

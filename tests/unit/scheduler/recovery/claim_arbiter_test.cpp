@@ -299,11 +299,13 @@ TEST_F(ClaimArbiterTest, FrameOfTheActiveRunIsAdoptedAsSaved) {
   EXPECT_FALSE(kept_.state.frames.at(kKey).copies.is_late);
 }
 
-TEST_F(ClaimArbiterTest, AdoptionRevokesTheAttemptOfAFrameInTransfer) {
+TEST_F(ClaimArbiterTest, AdoptionWaitsForTheOutcomeOfAFrameInTransfer) {
   kept_.assign_frame(0);
-  expect_listing(save_lost_frame());
-  EXPECT_EQ(count_events<AttemptRevoked>(), 1);
-  EXPECT_THAT(kept_.state.get_receiver(kOwnerId).frames, testing::IsEmpty());
+  const CopyClaim claim = save_lost_frame();
+  EXPECT_EQ(claim_copy(claim), std::nullopt);
+  EXPECT_FALSE(is_listed(claim));
+  ASSERT_TRUE(kept_.commit_command(DropFrames{kRunId, {0, 0}, Outcome::kTransferTimeout}));
+  expect_listing(claim);
 }
 
 TEST_F(ClaimArbiterTest, FrameThatIsAdoptedFromABackupCanBeDelivered) {
