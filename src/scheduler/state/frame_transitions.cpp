@@ -113,7 +113,14 @@ void Transition::record_first_save(FrameKey key, FrameRecord& frame) {
 // The range may span several runs of a series, and several sender sets of each.
 bool Transition::operator()(const DropFrames& command) {
   if (!is_drop_reason(command.reason)) return false;
-  if (command.receiver_id && !has_receiver(*command.receiver_id)) return false;
+  if (command.receiver_id && !has_receiver(*command.receiver_id)) {
+    if (format_version_ < 5 || to_integer(*command.receiver_id) >= state_.receivers.size())
+      return false;
+    // The job has left since the frame's attempt. The frame still needs an outcome.
+    DropFrames unattributed = command;
+    unattributed.receiver_id.reset();
+    return (*this)(unattributed);
+  }
   bool has_effect = false;
   for (const auto& [run_id, range] :
        state_.run_catalog.resolve_range(command.run_id, command.range)) {

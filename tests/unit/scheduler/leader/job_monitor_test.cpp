@@ -121,6 +121,16 @@ TEST_F(JobMonitorTest, VanishedJobIsRetiredAfterItsDelayAndKeepsItsIdWhileAFrame
   EXPECT_EQ(start_job(2), id);
 }
 
+TEST_F(JobMonitorTest, DropThatNamesARemovedJobAppliesWithoutItsName) {
+  const ReceiverId id = start_job(0);
+  end_job(id);
+  ASSERT_TRUE(state.get_receiver(id).has_left);
+  Effects effects;
+  ASSERT_TRUE(
+      apply_command(state, DropFrames{kRunId, {0, 0}, Outcome::kTransferTimeout, {}, id}, effects));
+  EXPECT_EQ(std::get<FramesDropped>(effects.events.at(0)).receiver_id, std::nullopt);
+}
+
 TEST_F(JobMonitorTest, NeitherAnOutageNorTheTimeOfAnEarlierLeaderCounts) {
   const ReceiverId id = start_job(0);
   advance_by(2 * kRetirementDelay, /*has_served=*/false);
