@@ -40,3 +40,16 @@ same run. In half of these, a second recovery leaves the new frames without owne
 | A receiver confirms its slot or backup by the key alone | 0. It needs a view that lists the other content on that very receiver, which the second recovery was meant to cause. It keeps its unit tests. |
 
 The unchanged code failed one of them: [an adoption beside other bytes in transfer](bugs/adoption-confirms-other-bytes.md).
+
+## Sweeps of unused seeds
+
+The aim is 20,000 seeds of each profile without a failure. These are far fewer: the machine was shared, and a seed took about 0.4 CPU-seconds.
+
+| Profile | Seeds, from | Code | Failures |
+|---|---|---|---|
+| `recovery` | 5,000, from 93,000,000 | Before the check of saves that no sender knows | None |
+| `recovery-jobs` | 1,500, from 93,010,000 | With that check | 93011360: a restarted sender looked up a continued run's sent piece under its stamped key, and answered that it lacked it. 93011273: the simulator kept a wiped sender's files. |
+| `recovery-runs` | 1,500, from 93,010,000 | The same | 93010047: the checker lacked the sender sets of `senders_changed` |
+| `recovery-runs` | 2,500, from 93,020,000 | With those three fixed | None |
+| `operations` | 2,500, from 93,020,000 | The same | 93021705: [a drop that named a removed job](bugs/drop-names-removed-job.md) |
+| `recovery-extents` | 500, from 93,030,000 | With that fixed, and with repeated frame ids | None |
