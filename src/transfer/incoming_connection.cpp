@@ -163,7 +163,7 @@ InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   if (header.offset_bytes > assembly.frame.get_received_bytes(sender_id_))
     return reject_input("the chunk does not continue its piece");
   const auto offset = assembly.frame.allocate_piece(sender_id_, header.piece_bytes);
-  if (!offset) return reject_input("piece_bytes does not match the frame");
+  if (!offset) return handle_unplaced_piece(assembly);
   reader_.store_piece(assembly.slot.data() + *offset);
   assembly_ = &assembly;
   context_.has_large_pieces = context_.has_large_pieces || header.piece_bytes >= kCacheBlockBytes;
@@ -228,10 +228,7 @@ bool IncomingConnection::complete_packed_pieces() {
 bool IncomingConnection::store_packed_piece(SlotAssembly& assembly, const PackedPiece& piece) {
   if (!verify_checksum(assembly, compute_checksum(piece.payload), piece.checksum)) return false;
   const auto offset = assembly.frame.allocate_piece(sender_id_, piece.payload.size());
-  if (!offset) {
-    reject_input("piece_bytes does not match the frame");
-    return false;
-  }
+  if (!offset) return handle_unplaced_piece(assembly) != InputState::kFailed;
   copy_bytes(piece.payload, assembly.slot.data() + *offset);
   assembly.frame.record_progress(sender_id_, piece.payload.size(), context_.loop.get_time());
   assembly.frame.complete_piece(sender_id_, piece.checksum);
@@ -239,6 +236,14 @@ bool IncomingConnection::store_packed_piece(SlotAssembly& assembly, const Packed
   context_.counters.received_bytes += piece.payload.size();
   completed_attempt_ = assembly.frame.get_assembly().attempt;
   return true;
+}
+
+// The size of an incomplete frame is an estimate. The leader reassigns a frame that exceeds it.
+InputState IncomingConnection::handle_unplaced_piece(const SlotAssembly& assembly) {
+  if (!assembly.frame.get_assembly().is_incomplete)
+    return reject_input("piece_bytes does not match the frame");
+  ++context_.counters.discarded_piece_count;
+  return InputState::kMoreInput;
 }
 
 bool IncomingConnection::verify_checksum(SlotAssembly& assembly, std::uint64_t checksum,

@@ -85,6 +85,7 @@ class IncomingConnection final : private Job {
   bool complete_piece();
   bool complete_packed_pieces();
   bool store_packed_piece(SlotAssembly& assembly, const PackedPiece& piece);
+  InputState handle_unplaced_piece(const SlotAssembly& assembly);
   bool verify_checksum(SlotAssembly& assembly, std::uint64_t checksum,
                        std::uint64_t expected_checksum);
   void confirm_mismatch(AttemptId attempt);

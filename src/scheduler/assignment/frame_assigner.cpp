@@ -126,21 +126,24 @@ void FrameAssigner::assign_blocked_frames(TimePoint now) {
     const auto choice = parts_.turns.choose_receiver(
         frame.frame_bytes, {kLongAgo, true, parts_.prober.get_lookahead_count()}, now);
     if (!choice) continue;
-    propose_assignment(key, *choice, estimate_frame_bytes(key, frame, choice->receiver_id),
+    propose_assignment(key, *choice, estimate_frame_bytes(frame, choice->receiver_id),
                        kUnknownBytes, now);
     parts_.prober.record_turn();
   }
 }
 
-// An extent has space for missing pieces of twice the others' mean. A larger frame is reassigned.
-std::uint64_t FrameAssigner::estimate_frame_bytes(FrameKey key, const FrameTracker::Frame& frame,
+// An extent has space for missing pieces of twice the others' mean, or of twice their senders'
+// latest if that is more. A larger frame is reassigned.
+std::uint64_t FrameAssigner::estimate_frame_bytes(const FrameTracker::Frame& frame,
                                                   ReceiverId receiver_id) const {
   const std::uint64_t max_bytes = parts_.turns.get_extents().get_max_frame_bytes(receiver_id);
   if (state_.get_receiver(receiver_id).profile.buffer_bytes == 0) return max_bytes;
-  const std::uint64_t missing_count =
-      state_.get_senders(partition_, key.frame_id).size() - frame.piece_count;
-  const std::uint64_t piece_bytes = get_extent_bytes(2 * frame.frame_bytes / frame.piece_count);
-  return std::min(max_bytes, frame.frame_bytes + missing_count * piece_bytes);
+  std::uint64_t frame_bytes = frame.frame_bytes;
+  for (const SenderId id : context_.tracker.list_missing_senders(frame)) {
+    frame_bytes += get_extent_bytes(2 * std::max(frame.frame_bytes / frame.piece_count,
+                                                 context_.tracker.get_readout(id).piece_bytes));
+  }
+  return std::min(max_bytes, frame_bytes);
 }
 
 void FrameAssigner::propose_assignment(FrameKey key, const TurnQueue::Choice& choice,

@@ -79,7 +79,7 @@ class FrameAssigner {
   bool has_idle_backlog(TimePoint now) const;
   bool awaits_credit(FrameKey key, const Wait& wait, TimePoint now);
   bool awaits_extent(FrameKey key, std::uint64_t frame_bytes, TimePoint now);
-  std::uint64_t estimate_frame_bytes(FrameKey key, const FrameTracker::Frame& frame,
+  std::uint64_t estimate_frame_bytes(const FrameTracker::Frame& frame,
                                      ReceiverId receiver_id) const;
   bool has_unheard_receiver(TimePoint now) const;
   bool is_blocked(FrameId frame_id, const FrameTracker::Frame& frame, TimePoint now) const;

@@ -200,6 +200,8 @@ void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
   readout.declared_last_frame_id =
       status.run_id == partition_.run.run_id ? status.declared_last_frame_id : std::nullopt;
   readout.omissions = status.omissions;
+  if (!status.pieces.empty() && status.pieces.back().size_bytes > 0)
+    readout.piece_bytes = std::min(status.pieces.back().size_bytes, kMaxPieceBytes);
   if (!status.latest_piece) return;
   if (readout.publish_time == kLongAgo || readout.latest_frame_id != status.latest_piece->frame_id)
     readout.advance_time = now;

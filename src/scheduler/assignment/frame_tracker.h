@@ -52,6 +52,7 @@ class FrameTracker {
     std::optional<StopReport> stop_report;
     std::optional<FrameId> declared_last_frame_id;
     OmissionCounts omissions;
+    std::uint64_t piece_bytes = 0;  // Of the latest piece that was not empty.
   };
 
   using FrameMap = std::pmr::map<FrameId, Frame>;

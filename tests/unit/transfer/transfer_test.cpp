@@ -174,6 +174,21 @@ TEST_F(TransferTest, ProbesForAnIncompleteFrameOnlyOnceItIsResumed) {
   wait_until([this] { return receiver_->get_counters().probe_count > 0; });
 }
 
+TEST_F(TransferTest, DiscardsAPieceThatExceedsTheEstimateOfAnIncompleteFrame) {
+  start_cluster(1);
+  TestFrame& frame = create_frame({4096});
+  frame.assembly.is_incomplete = true;
+  frame.assembly.frame_bytes = 1024;
+  begin_frame(frame);
+  send_frame(frame);
+  TestFrame& next_frame = create_frame({100});
+  begin_frame(next_frame);
+  send_frame(next_frame);
+  expect_frame_built(next_frame);
+  EXPECT_EQ(receiver_->get_counters().discarded_piece_count, 1);
+  EXPECT_EQ(receiver_->get_counters().closed_connection_count, 0);
+}
+
 TEST_F(TransferTest, HoldsAnEarlyPieceUntilItsAssignment) {
   start_cluster(2);
   TestFrame& frame = create_frame({4096, 100});

@@ -70,5 +70,24 @@ TEST_F(SenderStallTest, AnAttemptStaysWhileTheReadoutCatchesUp) {
   EXPECT_EQ(list_commands<RevokeAttempt>().size(), 1);
 }
 
+using LargeSenderOutageTest = LeaderTest;
+
+TEST_F(LargeSenderOutageTest, AnExtentHasSpaceForThePieceOfTheAbsentSender) {
+  constexpr std::uint64_t kLargePieceBytes = 40'000;
+  ClusterState state = make_running_cluster(kSenderCount, {100});
+  state.receivers[0].profile.slot_bytes = state.receivers[0].profile.buffer_bytes = 1 << 20;
+  proposer_.emplace(state, BeginTerm{1}, farm_, timing_, now_, now_);
+  advance_by(100ms);
+  publish_frame(0, kSenderCount - 1);
+  send_status(kSenderCount - 1, {{0, kLargePieceBytes}});
+  advance_by(10ms);
+  up_sender_count_ = kSenderCount - 1;
+  publish_frame(1, up_sender_count_);
+  advance_by(500ms);
+  const AssignFrame assignment = list_commands<AssignFrame>().back();
+  ASSERT_EQ(assignment.key.frame_id, 1);
+  EXPECT_GT(assignment.frame_bytes, kLargePieceBytes);
+}
+
 }  // namespace
 }  // namespace tfb
