@@ -32,6 +32,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 
 - [admission](admission.md): One admission controller in place of three rules.
 - [path-isolation](path-isolation.md): Keeping one path's delay out of what all paths share.
+- [overload-evidence](overload-evidence.md): Why a stall counts for the base duration, and not as a queue.
 - [revocation](revocation.md): One rule for revoking an attempt.
 - [backlog](backlog.md): Why a backlog is not assigned at once.
 - [majority-recovery](majority-recovery.md): The backlog after the loss of a majority.

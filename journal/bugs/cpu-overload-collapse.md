@@ -44,11 +44,7 @@ senders stall, a silent receiver's retry comes up to 0.4 s later. Consensus mess
 a process that does not run reports nothing. A wider margin for all frames would drop those of a tolerated outage. The drops name the senders that waited longest for a CPU, also in a run in which only the receivers
 were confined.
 
-If every replica keeps stalling, a paused receiver's frames can be dropped without a retry, as in 0.2.0. Stalls above 0.2 s
-still restart the attempts' timeouts, because the receivers' reports wait in the leader's queue:
-`KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls`. Excusing only the first stall after an attempt's due time passed that
-test. But it revoked a healthy attempt whose report was queued behind two stalls, and such retries feed an overload, so it was not kept:
-`ReceiversWhoseReportsAreQueuedBehindTwoStallsKeepTheirAttempts`.
+A paused receiver's frames got no retry while every replica kept stalling. [That is fixed](no-retry-between-replica-stalls.md).
 
 **Tests.** `tests/unit/consensus/cpu_shortage_test.cpp`, `tests/unit/scheduler/assignment/cpu_overload_test.cpp`, and
 `LeaderThatKeepsStallingStillDropsAFrameInTime` and `LeaderWithRepeatedLongStallsDropsAFrameInTime`. `KnownIssueOutcomesAreLateIfSendersStallLongerThanTheDropMargin` is an

@@ -6,9 +6,11 @@
 ones (`failover`), all `scheduler_unavailable`, in 3 of 3 runs. 0.2.0 had 11 to 13. Isolations of 1.6 and 1.8 s had none, and those of 2 s up to 4
 (0.2.0: up to 7).
 
-**Cause:** Not established. In one ledger, the new leader assigns the oldest frames of the backlog, and drops each about 30 ms later,
-when the next is as old. Receivers or senders may still be reconnecting then.
+**Cause:** The receivers' control connections are in TCP's retransmission backoff when the isolation ends. In two traced runs, the senders reported within
+30 ms of the election, and the first receiver after about 570 ms. One leader assigned the whole backlog at once, and the other only a few frames; both lost 9 or 10.
+So flow control is not the cause.
 
-**Fix:** None was attempted. The drops are reported, and no saved frame is lost.
+**Fix:** None. A receiver keeps an unacknowledged connection for 3 s, and a sender for 0.3 s. The short timeout was not tried for receivers: their control traffic
+shares a link with the frames, two losses in a row would close it, and a closed connection revokes their attempts. The drops are reported, and no saved frame is lost.
 
 **Test:** `test_isolation_of_all_schedulers_causes_no_avoidable_drop`, an expected failure that is not strict, because the reconnection is a race.

@@ -279,9 +279,9 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   return lag;
 }
 
-// A stall of the farm does not discard the
-// sample, because an overload in which every attempt expires looks like one. A sender that is down
-// or cut does: it shows nothing about the rate after its return.
+// A stall of the farm does not discard the sample, because an overload in which every attempt
+// expires looks like one. A sender that is down or cut does: it shows nothing about the rate after
+// its return.
 void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return;
@@ -369,10 +369,16 @@ bool AttemptMonitor::check_announcement(AttemptId id, Attempt& attempt, TimePoin
 // run does not count, nor time in which a live receiver may have waited for a silent sender. While
 // many senders stall, the receivers may be short of CPU too.
 Duration AttemptMonitor::get_lag(const Attempt& attempt, TimePoint now) const {
-  return now - std::max({attempt.due_time + saved_lateness_, context_.farm.get_restart_time(),
-                         std::min(senders_.get_shared_silence_time(),
-                                  attempt.due_time + admission_.get_allowance()),
-                         attempt.report_due_time > now ? get_resume_time(attempt) : kLongAgo});
+  const TimePoint start_time = std::max(
+      {attempt.due_time + saved_lateness_,
+       std::min(senders_.get_shared_silence_time(), attempt.due_time + admission_.get_allowance()),
+       attempt.report_due_time > now ? get_resume_time(attempt) : kLongAgo});
+  const TimePoint restart_time = context_.farm.get_restart_time();
+  if (start_time >= restart_time) return now - start_time;
+  // Just after a stall, the reports may still be in this replica's queue.
+  return now - restart_time < context_.timing.batch_period
+             ? now - restart_time
+             : now - start_time - context_.farm.get_stall_overlap(start_time);
 }
 
 void AttemptMonitor::record_lag(Duration lag, TimePoint now) {

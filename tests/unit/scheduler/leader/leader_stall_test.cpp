@@ -1,6 +1,4 @@
 // A leader that runs only briefly between long stalls.
-#include <gtest/gtest-spi.h>
-
 #include "leader_fixture.h"
 
 namespace tfb {
@@ -109,8 +107,7 @@ TEST_F(LeaderStallTest, OverlappingStallsCountOnce) {
   EXPECT_EQ(farm_.get_stall_overlap(start_time), 410ms);
 }
 
-// An expected failure: each stall restarts the timeout of the attempt.
-TEST_F(LeaderStallTest, KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls) {
+TEST_F(LeaderStallTest, FrameOfASilentReceiverIsRetriedBetweenStalls) {
   const FrameKey key{kRunId, next_frame_id_};
   silent_receivers_ = {ReceiverId{0}, ReceiverId{1}, ReceiverId{2}};
   publish_frames(1, 1ms);
@@ -119,8 +116,7 @@ TEST_F(LeaderStallTest, KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStall
     stall_leader(250ms);
     publish_frames(2, 10ms);
   }
-  const auto outcome = proposer_->get_state().history.find_outcome(key);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSaved), "outcome");
+  EXPECT_EQ(proposer_->get_state().history.find_outcome(key), Outcome::kSaved);
 }
 
 }  // namespace
