@@ -55,6 +55,19 @@ Each row includes those above. The first three figures are of 18 s, the others o
 | Any later save suffices | 24% |
 | A sender that seems down excuses no such failure (chosen) | 12% |
 
+The final code then ran in turn with and without the slow uplink, on a busier machine: 33, 30 and 32% against 27, 23 and 25%. So the uplink still costs about 7 points.
+Each slow receiver must lose one frame before it is known. With two cores, which this machine does not saturate, neither version dropped a frame.
+
+| Simulator profile | Failed seeds before | After |
+|---|---|---|
+| `real-size`, from 71,000,000 | 17 of 2,000, and 5 of the first 860 | 5 of those 860, two of them the same |
+| `real-size`, from 74,000,000, also with the [outage fix](bugs/retry-returns-to-failed-receiver.md) | Not run | 3 of 828 |
+| `overloaded`, from 72,000,000 | 7 of 120 | 5 of 120 |
+| `slow-hosts`, from 73,000,000 | The first of these two seeds fails too | 2 of 24, before expiries counted as they do now |
+
+These sweeps are too small to show a gain. The repeated stall report alone repaired 5 of 15 failed `real-size` seeds. In the others, a retry met the same fault of a
+group of receivers, a path lost packets near the last byte, or half of the farm was gone.
+
 ## Wrong guesses
 
 - **A later attempt must be clearly quicker.** Under the CPU limit, healthy attempts took 500 to 800 ms, and the slow ones expired after 1,000. Most failures were not counted.
@@ -66,6 +79,7 @@ Each row includes those above. The first three figures are of 18 s, the others o
 - **An inferred uplink with a limit from the attempts' lateness,** as a declared one has. A host that stalls is late too, and would lose its share. The failure window opens while
   most of its attempts succeed.
 - **Ending every excuse at the last moment for a retry.** After a sender's isolation, TCP usually resumes sooner than such a retry ends.
+- **Keeping an attempt that advances while a missing sender's link is busy.** Only 10 of 852 such revocations in 480 `real-size` seeds had a busy sender.
 
 ## Cost
 

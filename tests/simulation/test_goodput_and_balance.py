@@ -17,7 +17,7 @@ def test_overloaded_links_keep_their_goodput():
 
 @mark_open_bug("on 25 Gb/s links, a retry that meets a second delay is too late")
 def test_real_size_frames_survive_tolerated_faults():
-    run_seeds("real-size", 8200569, 1000, ["P3:", "P6:", "avoidable drop:"])
+    run_seeds("real-size", 71000263, 1000, ["P3:", "P6:", "avoidable drop:"])
 
 
 def list_receiver_overload_arguments(start_s):

@@ -264,7 +264,9 @@ void FrameDispatcher::revoke_failed_attempts(TimePoint now) {
     turns_.get_failures().record_failure(*state_.find_frame(revocation.key)->receiver_id,
                                          /*is_frame_dropped=*/false);
     const bool is_own_fault = revocation.cause != RevocationCause::kMissingSenders;
-    if (is_own_fault || !waits_.has_outage(revocation.missing_senders))
+    // An outage explains only the pieces of its own senders.
+    const auto has_outage = [&](SenderId id) { return waits_.has_outage({id}); };
+    if (is_own_fault || !std::ranges::all_of(revocation.missing_senders, has_outage))
       begin_backoff(*state_.find_frame(revocation.key), now);
     propose_command_(revocation, now);
   }

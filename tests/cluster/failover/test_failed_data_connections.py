@@ -4,6 +4,7 @@ import subprocess
 import time
 from collections import Counter
 
+import pytest
 from cluster_harness import get_loopback_prefix, make_event, run_to_completion
 from frame_clients import publish_frames, publish_pieces, wait_for_outcomes
 from isolated_host import run_on_isolated_host
@@ -64,7 +65,7 @@ def block_established_connections(address):
 
 
 @run_on_isolated_host
-def record_outcomes(directory):
+def record_outcomes(directory, frame_period_s):
     cluster = LocalCluster(directory, CLUSTER_FILE)
     senders = ["sender-0", "sender-1"]
     receivers = [f"receiver-{index + 1}" for index in range(RECEIVER_COUNT)]
@@ -78,13 +79,14 @@ def record_outcomes(directory):
     frame_ids = range(10, 210)
     for frame_id in frame_ids:
         publish_pieces(producers, [frame_id])
-        time.sleep(0.005)
+        time.sleep(frame_period_s)
     outcomes = wait_for_outcomes(producers[0], len(frame_ids))
     (directory / "outcomes").write_text("\n".join(outcomes.values()))
 
 
-def test_frames_are_saved_if_only_the_established_connections_fail(tmp_path):
-    record_outcomes(directory=tmp_path)
+@pytest.mark.parametrize("frame_period_s", [0.025, 0.005])
+def test_frames_are_saved_if_only_the_established_connections_fail(tmp_path, frame_period_s):
+    record_outcomes(directory=tmp_path, frame_period_s=frame_period_s)
     counts = Counter((tmp_path / "outcomes").read_text().split())
     assert counts == {"saved": 200}
 

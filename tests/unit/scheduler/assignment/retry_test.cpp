@@ -55,6 +55,26 @@ TEST_F(RetryTest, ARetryAvoidsAReceiverWithAStalledAttempt) {
   EXPECT_EQ(turns.choose_receiver(0, {now_}, now_).value().receiver_id, ReceiverId{1});
 }
 
+TEST_F(RetryTest, AnOutageOfOneSenderDoesNotExcuseAReceiverThatLacksOtherPiecesToo) {
+  start_leader(std::vector<double>(4, 10));
+  publish_frames(70, 20ms);
+  up_sender_count_ = 2;
+  publish_frame(next_frame_id_, 2);
+  advance_by(400ms);
+  up_sender_count_ = kSenderCount;
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  edit_report_ = [](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      if (slot.forecast) slot.missing_senders = {SenderId{1}, SenderId{2}};
+    }
+  };
+  while (list_commands<RevokeAttempt>().empty() && next_frame_id_ < 200) publish_frames(1, 10ms);
+  ASSERT_FALSE(list_commands<RevokeAttempt>().empty());
+  const std::uint64_t assignment_count = count_assignments(0);
+  publish_frames(14, 10ms);  // Within the first backoff.
+  EXPECT_EQ(count_assignments(0), assignment_count);
+}
+
 TEST_F(RetryTest, ARetryAvoidsTheUplinkOfAFailedAttempt) {
   ClusterState state = make_running_cluster(1, {1, 1, 1});
   TurnQueue turns(state, state.partitions[0], farm_);

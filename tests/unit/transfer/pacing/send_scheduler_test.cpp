@@ -77,6 +77,7 @@ class ModelSender {
   TimePoint now = kStart;
   std::uint64_t bytes_per_s = 0;
   bool is_own_link = false;
+  bool is_acknowledged_gradually = false;
   Duration round_trip = 100us;
   std::function<Duration(ReceiverId)> get_extra_delay = [](ReceiverId) { return 0ns; };
   std::optional<ReceiverId> dead_receiver_id;
@@ -89,7 +90,13 @@ class ModelSender {
     std::uint64_t byte_count = 0;
     for (const Write& write : writes) {
       if (write.receiver_id != receiver_id || write.acknowledgement_time <= now) continue;
-      byte_count += write.end_bytes - write.offset_bytes + sizeof(ChunkHeader);
+      const std::uint64_t size_bytes = write.end_bytes - write.offset_bytes;
+      const double remaining_share = is_acknowledged_gradually
+                                         ? to_seconds(write.acknowledgement_time - now) /
+                                               to_seconds(write.acknowledgement_time - write.time)
+                                         : 1;
+      byte_count += static_cast<std::uint64_t>(remaining_share * static_cast<double>(size_bytes)) +
+                    sizeof(ChunkHeader);
     }
     return {.byte_count = byte_count, .is_in_host_queue = is_own_link && byte_count > 0};
   }
@@ -313,16 +320,17 @@ TEST(SendSchedulerTest, KeepsItsRateWhenMostPathsBecomeLong) {
   }
 }
 
-// Half of the receivers share an uplink that carries a third of their load, with a queue of 150 ms.
+// Half of the receivers share an uplink that carries a third of their load, with a queue of 300 ms.
 TEST(SendSchedulerTest, ASlowUplinkOfSomeReceiversDelaysNoOtherPiece) {
   constexpr std::uint32_t kReceiverCount = 80;
   ModelSender sender;
   for (std::uint32_t index = 0; index < kReceiverCount; ++index)
     sender.scheduler.connect_receiver({ReceiverId{index}, kIncarnation}, kStart);
+  sender.is_acknowledged_gradually = true;
   TimePoint uplink_idle_time = kStart;
   sender.get_extra_delay = [&](ReceiverId id) -> Duration {
     if (sender.now < kStart + 1s || to_integer(id) % 4 < 2) return 0ns;
-    uplink_idle_time = std::clamp(uplink_idle_time, sender.now, sender.now + 150ms) + 24ms;
+    uplink_idle_time = std::clamp(uplink_idle_time, sender.now, sender.now + 300ms) + 24ms;
     return uplink_idle_time - sender.now;
   };
   for (std::uint32_t index = 0; index < 1000; ++index) {
