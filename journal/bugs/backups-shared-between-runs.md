@@ -9,11 +9,11 @@ and their backups made another run's slow receivers drop frames.
 its wire time.
 
 **Fix:** Each partition has its hold times, and each run its `BackupQueue`. A receiver of another run is chosen after
-the others, and not at all if the transfer would delay its frames. The exception is the first backup of a frame that no
-running receiver has, if there is no other holder.
+the others, and not at all if the transfer would delay its frames. That exclusion [lost frames](concurrent-run-host-gets-no-backup.md), and
+now applies only to a frame that is on two hosts.
 
-**Cost:** That exception can cost the other run frames: P7 goes first.
+**Cost:** The other backups can cost the other run frames: P7 goes first.
 
 **Tests:** `StallOfOneRunCausesNoBackupBesideAFastRun`, `FullLinkOfAnotherRunDelaysNoBackup` and
-`SlowLinkOfAnotherRunTakesOnlyTheFirstBackupOfAFrameWithoutASlot` in
+`SlowOtherRunTest` in
 `tests/unit/scheduler/copies/backup_rules_test.cpp`.

@@ -416,8 +416,6 @@ std::size_t BackupReviewer::count_expected_backups(FrameKey key, const BackupPla
   return needs_further_holder ? 0 : get_expected_protection(key, plan, now).attempts.size();
 }
 
-// Another run's frames yield only to the first backup of a frame that no running receiver has,
-// and to the second host of one that the senders cannot keep.
 HolderSelector::Eligibility BackupReviewer::get_eligibility(FrameKey key, const BackupPlan& plan,
                                                             const CopyList& copies,
                                                             TimePoint now) const {
@@ -429,19 +427,22 @@ HolderSelector::Eligibility BackupReviewer::get_eligibility(FrameKey key, const 
       .partition_index = primary_id ? state_.get_receiver(*primary_id).partition_index
                                     : state_.get_serving_partition(key.run_id).get_index()};
   eligibility.is_first_backup = protection.attempts.empty();
+  eligibility.is_late = plan.due_time <= now - kBackupDelay;
+  eligibility.start_time = plan.start_time;
   for (const BackupCopy& backup : copies.backups) {
     if (frame.copies.can_add_backup(backup.holder_id) &&
         is_empty_holder(plan, backup.holder_id, copies, now)) {
       eligibility.empty_holder_ids.push_back(backup.holder_id);
     }
   }
-  const bool needs_second_host =
-      !copies.backups.empty() &&
-      !has_copies_on_two_hosts(state_, frame, [](const BackupRecord&) { return true; }) &&
-      (frame.copies.may_lack_pieces() || full_senders_.find_sender(state_.get_senders(key)));
-  eligibility.may_delay_other_run =
-      ((eligibility.is_first_backup && !copies.slot_receiver_id) || needs_second_host) &&
-      !selector_.has_eligible_candidate(key, eligibility);
+  std::optional<ReceiverId> first_id =
+      has_slot_on_owner_host(state_, frame) ? copies.slot_receiver_id : std::nullopt;
+  for (const AttemptId attempt : protection.attempts) {
+    const BackupRecord& backup = *frame.copies.find_backup(attempt);
+    if (is_transfer_overdue(backup, plan, now)) continue;
+    first_id = first_id.value_or(backup.holder_id);
+    eligibility.is_on_two_hosts |= !are_on_one_host(state_, *first_id, backup.holder_id);
+  }
   return eligibility;
 }
 
@@ -474,12 +475,15 @@ bool BackupReviewer::is_transfer_overdue(const BackupRecord& backup, const Backu
 }
 
 // The owner's own backup is lost with its slot, and at least one must be on another host if the
-// farm has one. Without an owner, they must be on two hosts.
+// farm has one. Without an owner, or while it is down, they must be on two hosts.
 BackupReviewer::Protection BackupReviewer::get_protection(FrameKey key,
                                                           const BackupFilter& is_counted,
                                                           TimePoint now) const {
   const FrameRecord& frame = state_.frames.at(key);
   std::optional<ReceiverId> local_id = frame.get_primary_id();
+  if (local_id && farm_.get_receiver_liveness(state_, *local_id, now) == Liveness::kDown)
+    local_id.reset();
+  const bool has_owner = local_id.has_value();
   Protection protection;
   std::vector<AttemptId> local_attempts;
   std::set<ReceiverId> holder_ids;
@@ -498,9 +502,8 @@ BackupReviewer::Protection BackupReviewer::get_protection(FrameKey key,
     local_attempts.resize(1);
   }
   // Without an owner, the first holder's copy is the one that makes the others remote.
-  const auto index = frame.get_primary_id()
-                         ? std::ssize(protection.attempts)
-                         : std::min<std::ptrdiff_t>(std::ssize(protection.attempts), 1);
+  const auto index = has_owner ? std::ssize(protection.attempts)
+                               : std::min<std::ptrdiff_t>(std::ssize(protection.attempts), 1);
   protection.attempts.insert(protection.attempts.begin() + index, local_attempts.begin(),
                              local_attempts.end());
   return protection;

@@ -16,6 +16,9 @@ constexpr std::size_t kSampleStride = 1'000'003;
 // Covers the period of record_blocked_write.
 constexpr Duration kBlockedDuration = 500ms;
 
+// kFaulty: it has a broken path, or has failed since the frame has needed a backup.
+enum class HolderTier { kPreferred, kDelaysOtherRun, kFaulty };
+
 // A link serves its attempts in order, so the backups in transfer delay the holder's next frame.
 bool delays_new_frames(const FarmMonitor& farm, ReceiverId holder_id, std::uint64_t backup_bytes) {
   return farm.get_wire_time(holder_id, backup_bytes) >
@@ -81,8 +84,11 @@ bool HolderSelector::has_remote_candidate(ReceiverId receiver_id) const {
 }
 
 bool HolderSelector::has_eligible_candidate(FrameKey key, const Eligibility& eligibility) const {
-  return std::ranges::any_of(candidates_,
-                             [&](ReceiverId id) { return is_eligible(id, key, eligibility); });
+  const FrameRecord& frame = state_.frames.at(key);
+  return std::ranges::any_of(candidates_, [&](ReceiverId id) {
+    return is_eligible(id, key, eligibility) &&
+           !(eligibility.is_on_two_hosts && delays_other_run(id, frame, eligibility));
+  });
 }
 
 // Of equals, the receiver whose next turn is latest has an idle link for longest.
@@ -92,56 +98,68 @@ std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key,
   holders_.resize(state_.receivers.size());
   const FrameRecord& frame = state_.frames.at(key);
   const bool can_use_idle_link = queue.can_use_idle_link();
-  using Fault = std::pair<bool, TimePoint>;  // A broken path, and the latest failure.
-  std::optional<std::tuple<Fault, int, bool, bool, std::size_t, bool, VirtualTime, ReceiverId>>
+  // With a broken path, and the latest failure.
+  using Standing = std::tuple<HolderTier, bool, TimePoint>;
+  constexpr Standing kBestStanding{HolderTier::kPreferred, false, kLongAgo};
+  std::optional<std::tuple<Standing, int, bool, bool, std::size_t, bool, VirtualTime, ReceiverId>>
       best;
+  bool has_preferred_candidate = false;
   for (std::size_t count = 0; count < candidates_.size(); ++count) {
-    if (count >= kSampleCount && best && std::get<Fault>(*best) == Fault{false, kLongAgo}) break;
+    if (count >= kSampleCount && best && std::get<Standing>(*best) == kBestStanding) break;
     next_index_ = (next_index_ + kSampleStride) % candidates_.size();
     const ReceiverId id = candidates_[next_index_];
-    if ((!can_use_idle_link && !queue.has_transfer(id)) ||
-        !can_start_backup(id, frame, eligibility, now) || !is_eligible(id, key, eligibility)) {
+    if (!accepts_backup(id, eligibility, now) || !is_eligible(id, key, eligibility)) continue;
+    const ReceiverRecord& receiver = state_.get_receiver(id);
+    const Holder& holder = holders_[to_integer(id)];
+    const bool causes_delay = delays_other_run(id, frame, eligibility);
+    HolderTier tier = causes_delay ? HolderTier::kDelaysOtherRun : HolderTier::kPreferred;
+    if (holder.has_broken_path || has_failed_since(id, eligibility.start_time))
+      tier = HolderTier::kFaulty;
+    has_preferred_candidate |= tier == HolderTier::kPreferred;
+    if ((causes_delay && (eligibility.is_on_two_hosts || !receiver.open_backups.empty())) ||
+        (!can_use_idle_link && !queue.has_transfer(id)) ||
+        !has_backup_capacity(state_, farm_, id, frame)) {
       continue;
     }
-    const ReceiverRecord& receiver = state_.get_receiver(id);
     const bool is_link_busy =
         state_.has_unsaved_frame(id) || host_links_.get_wait_time(id, now) > 0ns;
-    const Holder& holder = holders_[to_integer(id)];
-    const std::tuple rank(Fault{holder.has_broken_path, holder.failure_time},
+    const std::tuple rank(Standing{tier, holder.has_broken_path, holder.failure_time},
                           count_host_copies(id, frame), is_in_other_run(id, eligibility),
                           is_near_other_holder(id, frame), receiver.backups.size(), is_link_busy,
                           UINT64_MAX - receiver.next_turn, id);
     if (!best || rank < *best) best = rank;
   }
-  return best ? std::optional(std::get<ReceiverId>(*best)) : std::nullopt;
+  if (!best) return std::nullopt;
+  const auto holder_id = std::get<ReceiverId>(*best);
+  const bool awaits_preferred_holder = has_preferred_candidate && !eligibility.is_late &&
+                                       delays_other_run(holder_id, frame, eligibility);
+  return awaits_preferred_holder ? std::nullopt : std::optional(holder_id);
 }
 
-bool HolderSelector::can_start_backup(ReceiverId holder_id, const FrameRecord& frame,
-                                      const Eligibility& eligibility, TimePoint now) const {
-  const ReceiverRecord& receiver = state_.get_receiver(holder_id);
-  const Holder& holder = holders_[to_integer(holder_id)];
-  if (!eligibility.is_first_backup && now - holder.reservation_time < kBackupCopyTime) return false;
-  // A receiver of another run has at most one backup ahead of its own frames.
-  return receiver.is_in_service() &&
-         (!eligibility.may_delay_other_run || receiver.open_backups.empty()) &&
-         has_backup_capacity(state_, farm_, holder_id, frame);
+bool HolderSelector::accepts_backup(ReceiverId holder_id, const Eligibility& eligibility,
+                                    TimePoint now) const {
+  return state_.get_receiver(holder_id).is_in_service() &&
+         (eligibility.is_first_backup ||
+          now - holders_[to_integer(holder_id)].reservation_time >= kBackupCopyTime);
 }
 
 bool HolderSelector::is_eligible(ReceiverId holder_id, FrameKey key,
                                  const Eligibility& eligibility) const {
   const FrameRecord& frame = state_.frames.at(key);
   const auto move = state_.moves.find(key);
-  const bool delays_other_run =
-      is_in_other_run(holder_id, eligibility) &&
-      (congested_partitions_[state_.get_receiver(holder_id).partition_index] ||
-       delays_new_frames(farm_, holder_id, frame.frame_bytes));
   return holder_id != frame.get_primary_id() &&
          (frame.copies.find_backup(holder_id) == nullptr ||
           std::ranges::count(eligibility.empty_holder_ids, holder_id) > 0) &&
          (move == state_.moves.end() || move->second.receiver_id != holder_id) &&
          (!eligibility.excluded_host_id ||
-          !are_on_one_host(state_, holder_id, *eligibility.excluded_host_id)) &&
-         (!delays_other_run || eligibility.may_delay_other_run);
+          !are_on_one_host(state_, holder_id, *eligibility.excluded_host_id));
+}
+
+bool HolderSelector::delays_other_run(ReceiverId holder_id, const FrameRecord& frame,
+                                      const Eligibility& eligibility) const {
+  return is_in_other_run(holder_id, eligibility) &&
+         (congested_partitions_[state_.get_receiver(holder_id).partition_index] ||
+          delays_new_frames(farm_, holder_id, frame.frame_bytes));
 }
 
 bool HolderSelector::is_in_other_run(ReceiverId holder_id, const Eligibility& eligibility) const {

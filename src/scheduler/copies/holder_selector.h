@@ -5,7 +5,9 @@
 
 namespace tfb {
 
-// Chooses the receiver that stores a backup.
+// Chooses the receiver that stores a backup. A saved frame's safety goes before another run's
+// throughput: a delay to that run lowers a receiver's rank and limits it to one transfer, but
+// excludes it only from a frame that has copies on two hosts without it.
 class HolderSelector {
  public:
   struct Eligibility {
@@ -14,8 +16,9 @@ class HolderSelector {
     std::vector<ReceiverId> empty_holder_ids;
     PartitionIndex partition_index = 0;  // The one that serves the frame's run.
     bool is_first_backup = false;
-    // Allows a receiver of a concurrent run whose own frames the transfer would delay.
-    bool may_delay_other_run = false;
+    bool is_on_two_hosts = false;     // With the backups that are expected in time.
+    bool is_late = false;             // It can no longer wait for a preferred holder's capacity.
+    TimePoint start_time = kLongAgo;  // An earlier failure does not show that a holder is unable.
   };
 
   HolderSelector(const ClusterState& state, const FarmMonitor& farm, const HostLinks& host_links)
@@ -34,7 +37,7 @@ class HolderSelector {
   bool has_failed_since(ReceiverId holder_id, TimePoint start_time) const;
   // True if a receiver on another host than `receiver_id` is in service.
   bool has_remote_candidate(ReceiverId receiver_id) const;
-  // Whether or not it is up, or has capacity now.
+  // Whether or not it is up, has capacity now, or would delay another run.
   bool is_eligible(ReceiverId holder_id, FrameKey key, const Eligibility& eligibility) const;
   // Whether or not it has capacity now.
   bool has_eligible_candidate(FrameKey key, const Eligibility& eligibility) const;
@@ -54,8 +57,9 @@ class HolderSelector {
 
   Holder& get_holder(ReceiverId holder_id);
   bool is_in_other_run(ReceiverId holder_id, const Eligibility& eligibility) const;
-  bool can_start_backup(ReceiverId holder_id, const FrameRecord& frame,
-                        const Eligibility& eligibility, TimePoint now) const;
+  bool delays_other_run(ReceiverId holder_id, const FrameRecord& frame,
+                        const Eligibility& eligibility) const;
+  bool accepts_backup(ReceiverId holder_id, const Eligibility& eligibility, TimePoint now) const;
   int count_host_copies(ReceiverId holder_id, const FrameRecord& frame) const;
   bool is_near_other_holder(ReceiverId holder_id, const FrameRecord& frame) const;
 

@@ -32,13 +32,16 @@ bool is_registered_on_same_host(const ReceiverRecord& receiver,
          get_copy_host(receiver.copy_address) == get_copy_host(registration.copy_address);
 }
 
+bool has_slot_on_owner_host(const ClusterState& state, const FrameRecord& frame) {
+  return frame.receiver_id && frame.attempt == AttemptId{} &&
+         frame.copies.slot_position >= state.get_receiver(*frame.receiver_id).host_position;
+}
+
 bool has_copies_on_two_hosts(const ClusterState& state, const FrameRecord& frame,
                              const BackupFilter& is_counted, bool counts_slot) {
   std::vector<ReceiverId> receiver_ids;
-  if (counts_slot && frame.receiver_id && frame.attempt == AttemptId{} &&
-      frame.copies.slot_position >= state.get_receiver(*frame.receiver_id).host_position) {
+  if (counts_slot && has_slot_on_owner_host(state, frame))
     receiver_ids.push_back(*frame.receiver_id);
-  }
   for (const BackupRecord& backup : frame.copies.backups) {
     if (!backup.is_saved || !is_counted(backup)) continue;
     for (const ReceiverId id : receiver_ids) {

@@ -17,8 +17,9 @@ bool are_on_one_host(const ClusterState& state, ReceiverId first_id, ReceiverId 
 bool is_registered_on_same_host(const ReceiverRecord& receiver,
                                 const RegisterReceiver& registration);
 
-// Considers the saved backups that `is_counted` accepts and, with `counts_slot`, the slot of an
-// owner that has saved the frame on its present host.
+// True if the owner has saved the frame on its present host.
+bool has_slot_on_owner_host(const ClusterState& state, const FrameRecord& frame);
+// Considers the saved backups that `is_counted` accepts and, with `counts_slot`, that slot.
 bool has_copies_on_two_hosts(const ClusterState& state, const FrameRecord& frame,
                              const BackupFilter& is_counted, bool counts_slot = true);
 

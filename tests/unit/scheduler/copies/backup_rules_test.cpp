@@ -4,7 +4,6 @@
 namespace tfb {
 namespace {
 
-using testing::IsEmpty;
 using testing::SizeIs;
 
 class PieceReleaseTest : public CopyPolicyTest {
@@ -342,32 +341,98 @@ TEST_F(CopyPolicyTest, FullLinkOfAnotherRunDelaysNoBackup) {
   EXPECT_EQ(count_frames_without_backup(), 0);
 }
 
-TEST_F(CopyPolicyTest, SlowLinkOfAnotherRunIsTheSecondHostOfAFrameThatAFullSenderMustRelease) {
-  link_bytes_per_s_ = 4000;
+// A backup takes 1 s of every link, so it delays the frames of another run.
+class SlowOtherRunTest : public CopyPolicyTest {
+ protected:
+  SlowOtherRunTest() { link_bytes_per_s_ = 4000; }
+
+  std::ptrdiff_t count_holders_of_other_run() const {
+    return std::ranges::count_if(state_.receivers, [](const ReceiverRecord& receiver) {
+      return receiver.partition_index == 1 && !receiver.backups.empty();
+    });
+  }
+};
+
+TEST_F(SlowOtherRunTest, ItsHostGetsACopyBeforeAFullSenderReleasesTheFrame) {
   start_farm(2, 2);
   start_other_run(2);
-  save_frames(1);
-  advance_by(20s);
-  EXPECT_THAT(list_holders(), testing::ElementsAre(ReceiverId{1}));
   is_ring_nearly_full_ = true;
-  for (int step = 0; step < 200 && !get_frame().copies.are_pieces_released; ++step)
+  save_frames(1);
+  for (int step = 0; step < 400 && !get_frame().copies.are_pieces_released; ++step)
     advance_by(50ms);
   EXPECT_TRUE(get_frame().copies.are_pieces_released);
-  EXPECT_THAT(list_holders(), testing::Contains(testing::Ge(ReceiverId{2})));
+  EXPECT_EQ(count_holders_of_other_run(), 1);
 }
 
-TEST_F(CopyPolicyTest, SlowLinkOfAnotherRunTakesOnlyTheFirstBackupOfAFrameWithoutASlot) {
-  link_bytes_per_s_ = 4000;
+TEST_F(SlowOtherRunTest, ItTakesOnlyTheBackupsThatPutAFrameOnTwoHosts) {
   start_farm(4);
   start_other_run(2);
   ASSERT_TRUE(apply_to_state(ReceiverChanged{ReceiverId{1}, true, false, 1}));
   is_ring_nearly_full_ = true;
   save_frames(1);
   advance_by(20s);
-  EXPECT_THAT(get_frame().copies.backups, IsEmpty());
+  EXPECT_THAT(list_holders(), SizeIs(1));
   silent_ids_.insert(kOwner);
   advance_by(10s);
-  EXPECT_THAT(list_holders(), SizeIs(1));
+  EXPECT_THAT(list_holders(), SizeIs(2));
+}
+
+TEST_F(SlowOtherRunTest, ItTakesTheFirstBackupIfTheOwnRunsHolderFails) {
+  start_farm(4);
+  start_other_run(2);
+  open_statuses_[ReceiverId{1}] = SlotStatus::kNoSpace;
+  save_frames(3);
+  silent_ids_.insert(kOwner);
+  advance_by(10s);
+  EXPECT_EQ(count_frames_without_backup(), 0);
+}
+
+TEST_F(SlowOtherRunTest, ItReplacesTheOnlyBackupOfAFrameWhoseOwnerIsUp) {
+  start_farm(4);
+  start_other_run(2);
+  is_ring_nearly_full_ = true;
+  save_frames(1);
+  advance_by(20s);
+  ASSERT_THAT(list_holders(), testing::ElementsAre(ReceiverId{1}));
+  ASSERT_TRUE(get_frame().copies.are_pieces_released);
+  silent_ids_.insert(ReceiverId{1});
+  advance_by(10s);
+  EXPECT_THAT(list_holders(), testing::Contains(testing::Ge(ReceiverId{2})));
+}
+
+TEST_F(SlowOtherRunTest, FramesWaitForTheCapacityOfTheOwnRunsHolders) {
+  start_farm(5);
+  start_other_run(3);
+  transfer_duration_ = 250ms;
+  save_frames(6);
+  silent_ids_.insert(kOwner);
+  advance_by(20s);
+  EXPECT_EQ(count_frames_without_backup(), 0);
+  EXPECT_EQ(count_holders_of_other_run(), 0);
+}
+
+TEST_F(SlowOtherRunTest, ItTakesTheFirstBackupsForWhichTheOwnRunsHolderIsTooSlow) {
+  start_farm(6);
+  start_other_run(2);
+  transfer_duration_ = 1s;
+  save_frames(10);
+  silent_ids_.insert(kOwner);
+  advance_by(10s);
+  EXPECT_EQ(count_frames_without_backup(), 0);
+}
+
+TEST_F(CopyPolicyTest, BackupsOnOneHostGetASecondHostWhenTheOwnerIsDown) {
+  start_farm(3, 2);
+  save_frames(1);
+  for (const ReceiverId id : {ReceiverId{2}, ReceiverId{3}}) {
+    ASSERT_TRUE(apply_to_state(AssignBackup{kKey, id}));
+    ASSERT_TRUE(apply_to_state(SaveBackup{kKey, get_attempt(id)}));
+  }
+  advance_by(10s);
+  ASSERT_THAT(list_holders(), testing::ElementsAre(ReceiverId{2}, ReceiverId{3}));
+  silent_ids_.insert({kOwner, ReceiverId{1}});
+  advance_by(10s);
+  EXPECT_THAT(list_holders(), testing::ElementsAre(ReceiverId{2}, testing::Ge(ReceiverId{4})));
 }
 
 }  // namespace
