@@ -38,7 +38,8 @@ class SenderOutput {
   virtual bool is_ring_nearly_full() const { return false; }
   // A hint that other calls for this held piece follow soon, so that their cache misses overlap.
   virtual void prefetch_piece(PieceHandle /*piece*/) const {}
-  // The checksum with which this held piece was sent, unless no process has read all of it.
+  // The checksum with which this held piece was sent completely, if its bytes have that checksum.
+  // It reads them, unless this process has computed it.
   virtual std::optional<std::uint64_t> find_checksum(PieceHandle /*piece*/) const { return {}; }
   // Called once for each handle in this process, before release_piece.
   virtual void report_outcome(PieceHandle piece, Outcome outcome) = 0;

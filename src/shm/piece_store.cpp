@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/chunked_vector.h"
 #include "base/prefetch.h"
 #include "shm/machine_clock.h"
@@ -75,6 +76,7 @@ struct Piece final : ChecksumRecord {
   std::atomic<std::uint64_t> checksum;
   std::optional<std::uint64_t> supplied_checksum;
   bool is_supplied_checksum_taken = false;
+  bool is_checksum_inherited = false;  // From an earlier process.
   std::atomic<bool> has_mismatch;
   bool may_be_mapped = false;
   std::uint64_t next_sequence = 0;  // Of a publication that reused the descriptor meanwhile.
@@ -197,10 +199,15 @@ class PieceStore::Implementation {
   const MappedFile& get_file() const { return file_; }
   ChecksumRecord& get_checksum_record(PieceHandle handle) { return pieces_[get_index(handle)]; }
 
-  std::optional<std::uint64_t> find_checksum(PieceHandle handle) const {
-    const std::uint64_t checksum = pieces_[get_index(handle)].checksum;
+  std::optional<std::uint64_t> find_checksum(PieceHandle handle) {
+    Piece& piece = pieces_[get_index(handle)];
+    const std::uint64_t checksum = piece.checksum;
     if (checksum == PieceRecord::kNoChecksum || checksum == PieceRecord::kCorruptPayload) return {};
-    return checksum;
+    if (!piece.supplied_checksum && !piece.is_checksum_inherited) return checksum;
+    Checksum computed_checksum;
+    for (const ByteView segment : piece.segments) computed_checksum.add_bytes(segment);
+    mapping_limiter_.record_read(piece.segments);
+    return computed_checksum.get_value() == checksum ? std::optional(checksum) : std::nullopt;
   }
 
   void prefetch_piece(PieceHandle handle) const {
@@ -365,6 +372,7 @@ class PieceStore::Implementation {
     piece.sequence = sequence;
     piece.outcome = result ? result->outcome : std::nullopt;
     piece.checksum = result ? piece.record.payload_checksum.load() : PieceRecord::kNoChecksum;
+    piece.is_checksum_inherited = piece.checksum != PieceRecord::kNoChecksum;
     piece.has_mismatch = false;
 
     const PieceDescriptor& descriptor = layout_.descriptors[index];

@@ -201,6 +201,8 @@ Json describe_frames(const ClusterStatus& status) {
   for (std::size_t index = 0; index < counters.release_counts.size(); ++index) {
     frames[get_name(static_cast<ReleaseResult>(index))] = counters.release_counts[index];
   }
+  frames["unknown"] = counters.release_counts[to_integer(ReleaseResult::kUnknown)] +
+                      counters.outcome_counts[to_integer(Outcome::kUnknown)];
   const WaitReport waits = status.waits.value_or(WaitReport{});  // Empty if no replica answered.
   frames["pending"] = waits.count_frames();
   frames["waiting"] = summarize_waiting_frames(waits);

@@ -262,9 +262,25 @@ std::optional<UnreleasedFrame> describe_sent_frame(FrameKey key, const RunDescri
                          count_frame_bytes(entries)};
 }
 
+// A frame can be assigned before the leader knows the size of every piece.
+bool fits_known_slot(const ClusterState& state, FrameKey key, std::uint64_t frame_bytes,
+                     const std::map<FrameKey, std::uint64_t>& assigned_bytes) {
+  if (const auto entry = assigned_bytes.find(key);
+      entry != assigned_bytes.end() && frame_bytes <= entry->second) {
+    return true;
+  }
+  const PartitionState& partition = state.get_serving_partition(key.run_id);
+  return std::ranges::any_of(state.receivers, [&](const ReceiverRecord& receiver) {
+    return partition.has_receiver(receiver) && !receiver.is_retired &&
+           frame_bytes <= receiver.profile.slot_bytes;
+  });
+}
+
 // A receiver may have saved such a frame, and may never return. No readout has been told of a drop,
-// and the pieces are a whole copy, so it becomes a saved frame that may have been delivered.
+// and the pieces pass both checks of a save: they have their checksums, and fit in a slot. So it
+// becomes a saved frame that may have been delivered.
 void restore_sent_frames(CommandSequence& sequence, const std::set<FrameKey>& keys,
+                         const std::map<FrameKey, std::uint64_t>& assigned_bytes,
                          const SentPiecesByName& sent_pieces) {
   const ClusterState& state = sequence.state;
   for (auto key = keys.begin(); key != keys.end();) {
@@ -278,7 +294,8 @@ void restore_sent_frames(CommandSequence& sequence, const std::set<FrameKey>& ke
           state.history.find_outcome(*key)) {
         continue;
       }
-      if (const auto frame = describe_sent_frame(*key, *descriptor, sent_pieces))
+      const auto frame = describe_sent_frame(*key, *descriptor, sent_pieces);
+      if (frame && fits_known_slot(state, *key, frame->frame_bytes, assigned_bytes))
         frames.emplace_back(key->frame_id, *frame);
     }
     split_into_parts(frames, [&](std::vector<std::pair<FrameId, UnreleasedFrame>> part) {
@@ -337,6 +354,7 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
   if (sequence.state.listed_sender_count == 0) sequence.add_command(evidence.sender_list);
   EndRestoration end{sequence.state.decision_loss.merged_points};
   std::set<FrameKey> assigned_keys;
+  std::map<FrameKey, std::uint64_t> assigned_bytes;  // From the summaries; 0 if it is unknown.
   std::vector<const HistorySummary*> forked_summaries;
   for (const HistorySummary& summary : evidence.summaries) {
     if (end.merged_points.contains_point(summary.get_point())) continue;
@@ -350,7 +368,10 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
       forked_summaries.push_back(&summary);
       continue;
     }
-    for (const auto& [key, frame_bytes] : summary.assigned_frames) assigned_keys.insert(key);
+    for (const auto& [key, frame_bytes] : summary.assigned_frames) {
+      assigned_keys.insert(key);
+      assigned_bytes[key] = frame_bytes;
+    }
   }
   for (const auto& [key, frame] : sequence.state.frames) {
     // A reserved run can have late frames before it becomes active. Their ids cannot be built
@@ -361,7 +382,7 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
     if (frame.is_saved ? frame.copies.is_late && is_in_run : evidence.is_forced)
       assigned_keys.insert(key);
   }
-  restore_sent_frames(sequence, assigned_keys, evidence.sent_pieces);
+  restore_sent_frames(sequence, assigned_keys, assigned_bytes, evidence.sent_pieces);
   record_unverified_frames(sequence, assigned_keys, sequence.state.run_history,
                            evidence.sent_pieces);
   for (const HistorySummary* summary : forked_summaries) {

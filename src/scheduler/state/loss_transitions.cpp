@@ -48,6 +48,8 @@ void Transition::settle_range(RunFrames frames, Outcome outcome, ReleaseResult r
   const std::uint64_t frame_count = frames.range.last - frames.range.first + 1;
   if (outcome == Outcome::kSaved) {
     count_releases(frames.run_id, result, frame_count);
+    if (format_version_ >= 5)
+      state_.operator_state.total_outcome_counts[to_integer(Outcome::kSaved)] += frame_count;
   } else {  // The run's counters have it as an outcome.
     state_.total_release_counts[to_integer(ReleaseResult::kUnknown)] += frame_count;
   }

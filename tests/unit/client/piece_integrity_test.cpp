@@ -84,6 +84,33 @@ TEST_F(PieceIntegrityTest, PieceWithWrongSuppliedChecksumIsCorrupt) {
   EXPECT_TRUE(send_piece(poll_pieces().at(0)));
 }
 
+TEST_F(PieceIntegrityTest, SentPieceHasNoChecksumIfTheSuppliedOneIsWrong) {
+  const std::array<Segment, 2> segments{{{0, 3}, {64, 2}}};
+  for (const bool is_wrong : {false, true}) {
+    const std::uint64_t checksum = compute_piece_checksum(Bytes(5)) + (is_wrong ? 1 : 0);
+    ASSERT_EQ(producer->publish_piece({1, 0}, segments, checksum), PublishResult::kQueued);
+    const PublishedPiece piece = poll_pieces().at(0);
+    ChecksumRecord& record = store->get_checksum_record(piece.handle);
+    record.record_checksum(record.take_supplied_checksum().value());
+    EXPECT_EQ(store->find_checksum(piece.handle),
+              is_wrong ? std::nullopt : std::optional(checksum));
+    finish_piece(piece);
+    poll_events();
+  }
+}
+
+TEST_F(PieceIntegrityTest, SentPieceHasNoChecksumIfItsBytesHaveChangedBeforeARestart) {
+  const std::string text = "the payload";
+  publish_text(0, text);
+  ASSERT_TRUE(send_piece(poll_pieces().at(0)));
+  Bytes backup = copy_buffer();
+  restore_buffer(backup);
+  EXPECT_TRUE(store->find_checksum(poll_pieces().at(0).handle));
+  *std::search(backup.begin(), backup.end(), text.begin(), text.end()) ^= 1;
+  restore_buffer(backup);
+  EXPECT_FALSE(store->find_checksum(poll_pieces().at(0).handle));
+}
+
 TEST_F(PieceIntegrityTest, NonAtomicBackupNeverYieldsThePayloadOfALaterPiece) {
   publish_text(0, "frame 0");
   const Bytes before = copy_buffer();

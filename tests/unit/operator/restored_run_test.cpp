@@ -1,6 +1,7 @@
 // Reports of a run that a late journal has restored after a later run.
 #include "history_fixture.h"
 #include "operator/reports/run_report.h"
+#include "operator/reports/status_report.h"
 
 namespace tfb {
 namespace {
@@ -27,6 +28,14 @@ TEST_F(RestoredRunTest, ReportIncludesTheFramesOfALateHolder) {
   expect_members(describe_run_account(read_run_account(ledger, ledger.find_run(7)), std::nullopt),
                  R"({"end_frame_id": 13, "total": 3, "unknown": 3, "is_final": true})");
   EXPECT_EQ(ledger.find_run(std::nullopt).end_frame_id, 100);
+}
+
+TEST(RestoredRunStatusTest, UnknownFramesIncludeThoseWithoutAKnownOutcome) {
+  ClusterView view{{{"sched-0", ReplicaStatus{}}}};
+  RunCounters& counters = view.replicas[0].status->cluster.counters;
+  counters.outcome_counts[to_integer(Outcome::kUnknown)] = 2;
+  counters.release_counts[to_integer(ReleaseResult::kUnknown)] = 1;
+  EXPECT_EQ(describe_status({}, view, /*lists_nodes=*/false)["frames"]["unknown"], 3);
 }
 
 }  // namespace

@@ -111,10 +111,12 @@ void ForkedLog::release_frame(FrameKey key, ReleaseResult result) {
   commit_command(ReleaseFrame{key, state.get_receiver(owner_id).incarnation, result});
 }
 
-std::vector<Command> ForkedLog::plan_restoration(
-    const std::vector<HistorySummary>& summaries) const {
-  LossEvidence evidence{
-      .beginning = {create_unique_id<EpochId>()}, .is_forced = true, .summaries = summaries};
+std::vector<Command> ForkedLog::plan_restoration(const std::vector<HistorySummary>& summaries,
+                                                 const SentPiecesByName& sent_pieces) const {
+  LossEvidence evidence{.beginning = {create_unique_id<EpochId>()},
+                        .is_forced = true,
+                        .summaries = summaries,
+                        .sent_pieces = sent_pieces};
   for (const HistorySummary& lost : summaries) {
     evidence.beginning.min_position = std::max(evidence.beginning.min_position, lost.position);
     evidence.beginning.lost_points.add_point(lost.get_point());
@@ -122,8 +124,10 @@ std::vector<Command> ForkedLog::plan_restoration(
   return merge_summaries(state, evidence);
 }
 
-void ForkedLog::restore_decisions(const std::vector<HistorySummary>& summaries) {
-  for (const Command& command : plan_restoration(summaries)) EXPECT_TRUE(commit_command(command));
+void ForkedLog::restore_decisions(const std::vector<HistorySummary>& summaries,
+                                  const SentPiecesByName& sent_pieces) {
+  for (const Command& command : plan_restoration(summaries, sent_pieces))
+    EXPECT_TRUE(commit_command(command));
 }
 
 }  // namespace tfb

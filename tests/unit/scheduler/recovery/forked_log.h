@@ -24,8 +24,10 @@ struct ForkedLog {
   FrameDigest save_frame(FrameId frame_id);
   void release_frame(FrameKey key, ReleaseResult result = ReleaseResult::kReconstructed);
 
-  std::vector<Command> plan_restoration(const std::vector<HistorySummary>& summaries) const;
-  void restore_decisions(const std::vector<HistorySummary>& summaries);
+  std::vector<Command> plan_restoration(const std::vector<HistorySummary>& summaries,
+                                        const SentPiecesByName& sent_pieces = {}) const;
+  void restore_decisions(const std::vector<HistorySummary>& summaries,
+                         const SentPiecesByName& sent_pieces = {});
 
   std::optional<Outcome> find_outcome(FrameId frame_id, RunId run_id = kRunId) const {
     return state.history.find_outcome({run_id, frame_id});

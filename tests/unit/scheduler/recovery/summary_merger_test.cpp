@@ -342,5 +342,44 @@ TEST_F(SummaryMergerTest, SummaryCompletesAReservedRun) {
   expect_equal_decisions(kept_.state, lost_.state);
 }
 
+class SentFrameTest : public ForkedLogTest {
+ protected:
+  // Both senders have sent a piece of frame 0, which lost_ has assigned with these sizes.
+  void restore_sent_frame(std::uint64_t piece_bytes, std::uint64_t payload_bytes) {
+    const FrameKey key{kRunId, 0};
+    const ReceiverRecord& receiver = lost_.state.receivers[0];
+    ASSERT_TRUE(lost_.commit_command(AssignFrame{key, ReceiverId{0}, receiver.incarnation,
+                                                 receiver.assignment_count + 1, UINT64_MAX,
+                                                 kSlotBytes, payload_bytes}));
+    const SentPiece piece{key, lost_.state.partitions[0].run.run_uid, piece_bytes, 1};
+    kept_.restore_decisions({lost_.summary}, {{"a", {piece}}, {"b", {piece}}});
+  }
+};
+
+TEST_F(SentFrameTest, FrameOfUnknownSizeIsSavedIfItFitsInASlot) {
+  restore_sent_frame(kSlotBytes / 2, kUnknownBytes);
+  EXPECT_EQ(kept_.find_outcome(0), Outcome::kSaved);
+}
+
+TEST_F(SentFrameTest, FrameThatFitsInNoKnownSlotIsUnknownAndItsPiecesAreKept) {
+  restore_sent_frame(kSlotBytes / 2 + 1, kUnknownBytes);
+  EXPECT_EQ(kept_.find_outcome(0), Outcome::kUnknown);
+  EXPECT_EQ(kept_.state.decision_loss.unverified_frames.size(), 1U);
+}
+
+TEST_F(SentFrameTest, FrameThatFittedInTheSlotOfAnUnknownReceiverIsSaved) {
+  for (ReceiverRecord& receiver : kept_.state.receivers) receiver.profile.slot_bytes = 64;
+  restore_sent_frame(kSlotBytes / 2, kSlotBytes);
+  EXPECT_EQ(kept_.find_outcome(0), Outcome::kSaved);
+}
+
+TEST_F(ForkedLogTest, RestoredSavesCountInTheTotalOfAllRuns) {
+  lost_.save_frame(0);
+  lost_.release_frame({kRunId, 0});
+  lost_.save_frame(1);
+  kept_.restore_decisions({lost_.summary});
+  EXPECT_EQ(kept_.state.operator_state.total_outcome_counts[to_integer(Outcome::kSaved)], 2U);
+}
+
 }  // namespace
 }  // namespace tfb
