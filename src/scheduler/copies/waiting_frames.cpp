@@ -40,7 +40,9 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
     add_holder_name(state, backup.holder_id, wait.holder_names);
   }
   if (frame.receiver_id) wait.owner_name = state.get_receiver(*frame.receiver_id).profile.name;
-  if (!frame.receiver_id && !(frame.is_requeued() && copies.awaits_holders())) {
+  // A slot helps only a frame that has a source.
+  const bool awaits_senders = copies.backups.empty() && !down_sender_names.empty();
+  if (!frame.receiver_id && !copies.awaits_holders() && !awaits_senders) {
     wait.cause = state.has_known_source(key) ? WaitCause::kSlot : WaitCause::kSenders;
   } else if (frame.receiver_id && !farm.is_receiver_up(state, *frame.receiver_id, now)) {
     wait.cause = WaitCause::kOwner;
@@ -56,10 +58,11 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
       wait.down_node_names.insert(wait.down_node_names.end(), down_sender_names.begin(),
                                   down_sender_names.end());
     }
-  } else if (copies.backups.empty() && frame.copies.unserved_attempt == frame.attempt) {
+  } else if (frame.receiver_id && copies.backups.empty() &&
+             frame.copies.unserved_attempt == frame.attempt) {
     wait.cause = WaitCause::kHolders;
     wait.down_node_names = frame.copies.unlisted_holder_names;
-  } else if (copies.backups.empty() && !down_sender_names.empty()) {
+  } else if (awaits_senders) {
     wait.cause = WaitCause::kSenders;
     wait.down_node_names = down_sender_names;
   } else {

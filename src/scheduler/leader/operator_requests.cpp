@@ -192,7 +192,11 @@ class RequestPlanner : public RequestPlan {
             wait.key.frame_id, get_name(wait.cause));
       }
     }
-    return commands.empty() ? refusal : std::nullopt;
+    if (commands.empty()) return refusal;
+    if (refusal)
+      message =
+          fmt::format("{} frames are lost, and others still wait; {}", commands.size(), *refusal);
+    return std::nullopt;
   }
 
   Refusal operator()(const MoveReplica& request) {

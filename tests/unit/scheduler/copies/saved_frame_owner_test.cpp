@@ -93,7 +93,7 @@ class SavedFrameOwnerTest : public testing::Test {
 
   void advance_by(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
-      for (const SenderId id : {SenderId{0}, SenderId{1}})
+      for (const SenderId id : up_sender_ids_)
         farm_.record_status({.sender_id = id, .position = get_state().position}, now_);
       for (std::uint32_t index = 0; index < kOwnerCount; ++index) {
         if (!down_indexes_.contains(index)) send_report(index);
@@ -131,6 +131,7 @@ class SavedFrameOwnerTest : public testing::Test {
   std::optional<CommandProposer> proposer_;
   std::optional<ReceiverScanner> scanner_;
   std::set<std::uint32_t> down_indexes_;
+  std::vector<SenderId> up_sender_ids_{SenderId{0}, SenderId{1}};
   std::map<std::uint32_t, ReceiverReport>
       reports_;  // What each receiver reports beside its credit.
 
@@ -325,6 +326,35 @@ TEST_F(SavedFrameOwnerTest, OperatorAbandonsAFrameForWhichItsOwnerHasNoSpace) {
                                {*proposer_, farm_, ReplicaOptions{}, 0, now_});
   EXPECT_EQ(result.status, CommandStatus::kDone) << result.message;
   EXPECT_TRUE(get_state().frames.empty());
+}
+
+TEST_F(SavedFrameOwnerTest, FramesWithoutASlotAreAbandonedIfTheirOnlySourceIsDown) {
+  start_run(kPhysicsId, 0, "34");
+  save_frames(kPhysicsId, 4, 3);
+  save_frames(kPhysicsId, 3, kOwnerSlotCount - 1);
+  up_sender_ids_ = {SenderId{1}};
+  retire_receiver(4);
+  advance_by(10s);
+  ASSERT_EQ(std::ranges::count(list_owners(kPhysicsId), -1), 2);
+  const CommandResult result = execute_operator_command(
+      {"test", AbandonRequest{kPhysicsId}}, {*proposer_, farm_, ReplicaOptions{}, 0, now_});
+  EXPECT_EQ(result.status, CommandStatus::kDone) << result.message;
+  EXPECT_EQ(get_state().frames.size(), kOwnerSlotCount - 1);
+}
+
+TEST_F(SavedFrameOwnerTest, AbandonmentReportsTheFramesThatStillWait) {
+  start_run(kPhysicsId, 0, "234");
+  save_frames(kPhysicsId, 4);
+  save_frames(kPhysicsId, 3);
+  advance_by(100ms);
+  up_sender_ids_ = {SenderId{1}};
+  down_indexes_.insert(3);
+  retire_receiver(4);
+  advance_by(10s);
+  const CommandResult result = execute_operator_command(
+      {"test", AbandonRequest{kPhysicsId}}, {*proposer_, farm_, ReplicaOptions{}, 0, now_});
+  EXPECT_EQ(get_state().frames.size(), 1U);
+  EXPECT_THAT(result.message, testing::HasSubstr("frame_id=1 has waits_for=owner"));
 }
 
 TEST_F(SavedFrameOwnerTest, RequestEndsAtARefusedChangeButNotAtOneThatAlreadyHolds) {
