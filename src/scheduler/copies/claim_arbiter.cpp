@@ -26,22 +26,24 @@ CopyAction reject_claim(const ClusterState& state, const CopyClaim& claim) {
   return claim.is_slot() || has_known_run ? CopyAction::kQuarantine : CopyAction::kLeave;
 }
 
-// True if `claim` can only be of the frame that this log has decided under its key. Without a
-// run_uid, that needs a receiver that was listed before the run, in a log that has lost nothing.
-bool is_of_decided_frame(const ClusterState& state, ReceiverId receiver_id,
-                         const CopyClaim& claim) {
+// True if `claim` can only be of the frame that this log has under its key. Without a run_uid, that
+// needs a receiver that was listed before the run, in a log that has lost nothing.
+bool is_of_logged_frame(const ClusterState& state, ReceiverId receiver_id, const CopyClaim& claim) {
   const DecisionLoss& loss = state.decision_loss;
   const auto start = loss.run_start_positions.find(claim.key.run_id);
-  if (start == loss.run_start_positions.end() || start->second <= loss.command_position ||
-      state.frames.contains(claim.key)) {
+  if (start == loss.run_start_positions.end() || start->second <= loss.command_position)
     return false;
-  }
   if (claim.run_uid) {
     return claim.run_uid != RunUid{} &&
            claim.run_uid == state.run_history.get_run_uid(claim.key.run_id);
   }
   return loss.command_position == 0 && claim.is_slot() &&
          state.get_receiver(receiver_id).retirement_position < start->second;
+}
+
+bool is_of_decided_frame(const ClusterState& state, ReceiverId receiver_id,
+                         const CopyClaim& claim) {
+  return !state.frames.contains(claim.key) && is_of_logged_frame(state, receiver_id, claim);
 }
 
 bool is_of_dropped_frame(const ClusterState& state, ReceiverId receiver_id,
@@ -137,6 +139,11 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
     if (claim.is_slot()) disown_unplaced_frames(report, now);
     propose_command_(AdoptFrame{copy}, now);
     return std::nullopt;
+  }
+  // An unsaved attempt has left it, and it blocks the claimant's next one.
+  if (frame != nullptr && !frame->is_saved && !claim.is_saved &&
+      is_of_logged_frame(state_, copy.receiver_id, claim)) {
+    return CopyAction::kDelete;
   }
   return reject_claim(state_, claim);
 }

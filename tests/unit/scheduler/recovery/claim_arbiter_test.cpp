@@ -251,6 +251,16 @@ TEST_F(ClaimArbiterTest, UnsavedSlotOfADroppedFrameIsDeletedUnlessDecisionsAreLo
             CopyAction::kQuarantine);
 }
 
+TEST_F(ClaimArbiterTest, UnsavedSlotOfAFrameThatTheClaimantMustBuildAgainIsDeleted) {
+  const ReceiverRecord& claimant = kept_.state.get_receiver(kClaimantId);
+  ASSERT_TRUE(
+      kept_.commit_command(AssignFrame{kKey, kClaimantId, claimant.incarnation,
+                                       claimant.assignment_count + 1, UINT64_MAX, 128, 100}));
+  EXPECT_EQ(claim_copy({.key = kKey, .frame_digest = FrameDigest{1}}), CopyAction::kDelete);
+  EXPECT_EQ(claim_copy({.key = kKey, .frame_digest = FrameDigest{2}, .is_saved = true}),
+            CopyAction::kQuarantine);
+}
+
 TEST_F(ClaimArbiterTest, CopyBecomesAFileIfTheLedgerIsDamaged) {
   const CopyClaim claim = save_frame_in_both_logs();
   kept_.release_frame(kKey);
