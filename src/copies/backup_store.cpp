@@ -154,9 +154,11 @@ void BackupStore::delete_backup(const AttemptKey& backup) {
   const StoredBackup stored = write ? write.mapped() : file.mapped().backup;
   const SlotStatus status = write ? SlotStatus::kWriting : file.mapped().status;
   const bool was_written = status != SlotStatus::kWriting && status != SlotStatus::kFailed;
+  deletions_[backup.attempt] = false;
   write_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, stored, status,
                        was_written] {
     const std::error_code error = disk.delete_file(stored);
+    tasks->post_task([this, attempt = stored.attempt] { finish_deletion(attempt); });
     const bool is_absent = error == std::errc::no_such_file_or_directory;
     if (!error || (is_absent && (!was_written || status == SlotStatus::kMissing))) return;
     tasks->post_task([this, stored, path = disk.get_path(stored), error, is_absent, was_written] {
@@ -170,6 +172,14 @@ void BackupStore::delete_backup(const AttemptKey& backup) {
       schedule_check(timing_.check_period);
     });
   });
+}
+
+void BackupStore::finish_deletion(AttemptId attempt) {
+  if (is_checking_) {
+    deletions_[attempt] = true;
+  } else {
+    deletions_.erase(attempt);
+  }
 }
 
 bool BackupStore::is_readable(AttemptId attempt) const {
@@ -244,6 +254,7 @@ void BackupStore::check_files() {
 void BackupStore::finish_check() {
   is_checking_ = false;
   read_timer_.set_deadline(kNever);
+  std::erase_if(deletions_, [](const auto& entry) { return entry.second; });
   for (const StoredBackup& backup : std::exchange(undeleted_backups_, {})) {
     if (files_.contains(backup.attempt)) continue;
     add_file(backup, {});
@@ -273,7 +284,9 @@ void BackupStore::apply_listing(const DirectoryListing& listing) {
       remove(path, ignored);
     });
   }
-  for (const StoredBackup& backup : listing.backups) add_file(backup, listing.directory_id);
+  for (const StoredBackup& backup : listing.backups) {
+    if (!deletions_.contains(backup.attempt)) add_file(backup, listing.directory_id);
+  }
 }
 
 void BackupStore::add_file(const StoredBackup& backup, std::optional<DirectoryId> directory_id) {

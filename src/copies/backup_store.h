@@ -75,6 +75,7 @@ class BackupStore {
   void free_memory(AttemptId attempt);
   void begin_write();
   void finish_writes(const std::vector<Write>& writes, const std::vector<FileCheck>& checks);
+  void finish_deletion(AttemptId attempt);
   void schedule_check(Duration delay);
   void check_files();
   void finish_check();
@@ -96,6 +97,8 @@ class BackupStore {
   bool is_write_running_ = false;
   std::map<AttemptId, StoredBackup> running_writes_;  // Without those that are deleted since.
   std::map<AttemptId, File> files_;
+  // A listing may still have these files. True: the deletion has ended during the running check.
+  std::map<AttemptId, bool> deletions_;
   std::optional<std::optional<DirectoryId>> listed_directory_id_;  // Empty: no listing yet.
   std::vector<StoredBackup> undeleted_backups_;  // After an error. The next check reports them.
   std::size_t other_file_count_ = 0;

@@ -233,6 +233,21 @@ TEST_F(BackupStoreTest, DeletedBackupFreesItsMemoryWhileTheDiskIsBlocked) {
   EXPECT_EQ(store_->get_counters().written_count, 1);
 }
 
+TEST_F(BackupStoreTest, ListingOmitsAFileWhoseDeletionHasBegun) {
+  write_backup();
+  disk_faults.is_fsync_blocked = true;
+  begin_write({{1, 6}, AttemptId{12}});  // The deletion waits behind it.
+  store_->delete_backup({kBackup.key, kBackup.attempt});
+  stored_attempts_.clear();
+  store_->list_backups(kCopyToken);
+  run_loop_for(*loop_, 50ms);
+  disk_faults.clear_faults();
+  wait_until(*loop_, [&] { return !exists(get_path()); });
+  run_loop_for(*loop_, 50ms);
+  EXPECT_THAT(stored_attempts_, IsEmpty());
+  EXPECT_EQ(store_->get_counters().lost_file_count, 0);
+}
+
 TEST_F(BackupStoreTest, FileThatWasHiddenAtItsDeletionIsOfferedAgain) {
   write_backup();
   rename(directory_, root_.get_path() / "unmounted");
