@@ -83,4 +83,10 @@ one frame had four attempts, three of them within 0.2 s.
 ## Cost
 
 On the same unused seeds, before and after: 3 and 4 of 100 `overloaded` seeds fail, with a mean goodput of 1.018 both times.
+So do 1 and 2 of 200 `real-size` seeds, and none of 600 default ones.
 A receiver's stalls are not subtracted; they delay few attempts, so they move the mean little.
+
+## Stolen CPU time
+
+`production.toml`, compressed to 36 s with all its faults, ran while a real-time loop took a tenth of each of 32 CPUs in bursts with a median of 50 ms.
+It dropped nothing before these changes, or with them and the stall margin (one run each). So that load does not reproduce the 9% that real steal has cost, probably because the kernel moves a process to another CPU.
