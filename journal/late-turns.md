@@ -70,6 +70,7 @@ No run on separate machines has had this change.
   The lateness at the assignment counts instead.
 - **Only the limit of 2 s, without a rate.** After a stall, one of eight receivers got 24 consecutive frames, and none 2 s later.
 - **Two turns above the share of 2 s.** `balance` seed 1077 then had a burst, of five frames for a share of 1.97.
+- **Forgetting a receiver's assignments at its restart.** One of 2,500 unused default seeds, 320002269, then had a burst. No other failed.
 
 ## Costs
 

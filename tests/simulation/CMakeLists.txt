@@ -67,7 +67,9 @@ endif()
 add_test(NAME simulation_high_rate COMMAND tfb-simulate --high-rate --seed-count 4 --jobs 2)
 # A restarted receiver is not compensated for the turns that it missed.
 add_test(NAME simulation_no_compensation COMMAND tfb-simulate --seed 26385)
-# Nor is one whose disk was slow.
+# Nor does a restart allow a burst while it makes up turns.
+add_test(NAME simulation_restart_during_compensation COMMAND tfb-simulate --seed 320002269)
+# One whose disk was slow gets no burst either.
 add_test(NAME simulation_no_compensation_for_slow_disk COMMAND tfb-simulate --seed 33492)
 add_test(NAME simulation_slow_leader_after_bootstrap COMMAND tfb-simulate --seed 12798)
 add_test(NAME simulation_retry_with_scarce_credit COMMAND tfb-simulate --seed 34156)

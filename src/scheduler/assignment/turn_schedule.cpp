@@ -64,7 +64,10 @@ void TurnSchedule::record_event(const LedgerEvent& event) {
   };
   const auto handle_registration = [&](const ReceiverRegistered& registration) {
     const ReceiverId id = registration.receiver_id;
-    get_entry(id) = {.max_delay = state_.get_receiver(id).get_stride()};
+    // Its latest assignments still limit a burst.
+    Entry& entry = get_entry(id);
+    entry = {.start_times = std::move(entry.start_times),
+             .max_delay = state_.get_receiver(id).get_stride()};
   };
   // Its capacity may have changed.
   const auto handle_change = [&](const ReceiverChanged& change) {
