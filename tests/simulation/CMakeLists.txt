@@ -110,6 +110,8 @@ if(NOT TFB_SANITIZERS)
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"
                   --profile extents --seed 50204378)
+  add_known_issue(requeued_frame_returned_as_exhausted "P2: receiver-[0-9]+ returns frame [0-9/]+ as exhausted"
+                  --profile extents --seed 6205210)
   add_known_issue(drop_with_jobs "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile jobs --seed 6100380)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
