@@ -98,12 +98,12 @@ struct FrameSaved {
 
 // The evidence against the nodes that a no_bandwidth or transfer_timeout drop names.
 enum class Attribution : std::uint8_t {
-  kNone,          // The reason says it, or the record is from a format version before 4.
-  kUndetermined,  // There is no evidence, and no node is named.
-  kUnreachable,   // They were down, silent, or cut off from the receivers.
-  kLink,          // They have stated a queue on their link or uplink.
-  kCpu,           // They have stated a queue for a CPU, or stalls. Also with missing_piece.
-  kPath,          // Attempts waited between the senders and the receiver. Either may be healthy.
+  kNone,           // The reason says it, or the record is from a format version before 4.
+  kUndetermined,   // There is no evidence, and no node is named.
+  kUnreachable,    // They were down, silent, or cut off from the receivers.
+  kLink,           // They have stated a queue on their link or uplink.
+  kCpu,            // They have stated a queue for a CPU, or stalls. Also with missing_piece.
+  kPath,           // Attempts waited between the senders and the receiver. Either may be healthy.
   kSchedulerLoad,  // With scheduler_unavailable: the leader's thread was saturated. It names no
                    // node.
   kCount
