@@ -17,8 +17,12 @@ writes it to a file before it releases it. This also covers the open attempts of
 | Hold the pieces for some time first | It only lengthens the restoration's wait for absent nodes, and still needs the files. |
 
 **Cost:** About 90 files of 9 MB on each sender, written in its event loop. That was the reason against files before, but a run with an absent
-sender builds no frame meanwhile. A sender that cannot write them exits and keeps its pieces. As for a conflicting frame, no command builds
+sender builds no frame meanwhile. As for a conflicting frame, no command builds
 a frame from these files: unless the receiver returns, the operator has to collect them. The state keeps the latest 4,096 ranges.
+
+**Still open:** A sender without space for the files releases the pieces, and logs `piece_not_quarantined`. At first it exited, as it does for a saved
+frame. An independent tester, a model, showed that this stopped the run after a recovery with an absent sender that had lost no save. Holding the
+pieces would block the ring in the same way. `test_sender_that_cannot_keep_an_unverified_piece_as_a_file_goes_on` covers it.
 
 **Tests:** `UnrecordedSaveTest.EverySenderKeepsItsPieceAsAFileIfOneOfThemIsAbsent` and `SenderTest.ListsItsSentPiecesInParts`. The simulator's
 `last copy` check had exempted a sender that never learned of the save, and no longer does.

@@ -22,7 +22,9 @@ A sender that must stop moves the pieces although the readout has the file open.
 | Wait for the readout without serving | No run can start without the sender, so a readout that polls `get_run` would never publish and notice. |
 | Let `poll_events` and `get_run` raise | Programs that follow the manual do not expect that. |
 
-**Cost.** Until the readout closes the file, a kill of the sender loses the pieces. A readout that writes to its region after a stop's move can
-get SIGBUS on the full file system.
+**Cost.** Until the readout closes the file, a kill of the sender loses the pieces.
+
+**Still open.** A stop's move also frees the deleted file's tables. A readout that only polls then gets no error, and any readout can get SIGBUS on a
+full file system, as an independent tester, a model, showed in 2 of 2 runs each. No saved frame is lost.
 
 **Tests.** `test_deleted_buffer_with_a_full_ring_is_restored_on_a_full_file_system`.

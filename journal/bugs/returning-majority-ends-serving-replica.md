@@ -27,4 +27,8 @@ so a later recovery that has served most senders has replaced the earlier one, w
 together with a few senders still yields. If both have committed records, one history must lose them; its frames are restored from the nodes.
 Comparing the ages of the two services was rejected: each side would compare other moments, so both could exit.
 
+That level never expired, so a later recovery that was itself paused ended the majority which had taken its senders back (an independent tester,
+a model, 2 of 2 runs). The status now has the log's position at which a leader last reached most senders. A log that takes senders over first
+continues above every position that they know, so the higher position is the later takeover, without a clock.
+
 **Tests.** `ServingRecoveryTest`, and `test_returning_majority_of_an_earlier_recovery_ends_no_serving_replica`.

@@ -59,7 +59,7 @@ class Consensus::Implementation : public RaftTransport {
       if (adopt_forced_recovery(log_, peers_, *status, applier_.get_applied_entry().index,
                                 sender_service_)) {
         is_id_obsolete_ |= may_be_member;
-        sender_service_ = SenderService::kNone;
+        sender_service_ = {};
       }
       if (status->forced_recovery == log_.get_metadata().forced_recovery)
         sender_service_ = std::max(sender_service_, status->sender_service);

@@ -23,8 +23,9 @@ bool is_newer(const ForcedRecovery& left, const ForcedRecovery& right) {
 
 // The clocks decide only if the replicas do not. A recovery that has lost its majority waits beside
 // a later one until either has a majority, because the later one may be its replacement. A sender
-// leaves only a replica that has stopped serving, so a later one that has served most senders has
-// replaced the other. With fewer, it replaces one that has served none since its restart.
+// leaves only a replica that has stopped serving, so of two that have served most senders, the last
+// to do so has replaced the other. A later one also replaces one that has served fewer since its
+// restart.
 bool is_replaced(const RaftLog& log, const PeerTable& peers, const PeerStatus& status,
                  SenderService own_service) {
   const ConsensusMetadata& metadata = log.get_metadata();
@@ -38,8 +39,9 @@ bool is_replaced(const RaftLog& log, const PeerTable& peers, const PeerStatus& s
   const bool is_other_newer = is_newer(other, own);
   const SenderService newer_service = is_other_newer ? status.sender_service : own_service;
   const SenderService older_service = is_other_newer ? own_service : status.sender_service;
-  if (newer_service == SenderService::kMajority || newer_service > older_service)
-    return is_other_newer;
+  if (newer_service > older_service) return is_other_newer;
+  if (newer_service.majority_position != 0 && newer_service != older_service)
+    return !is_other_newer;
   const RecoverySupport own_support = get_recovery_support(log, peers);
   if (own_support > status.recovery_support) return false;
   if (status.recovery_support == RecoverySupport::kPresentMajority)

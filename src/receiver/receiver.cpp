@@ -132,7 +132,7 @@ class Receiver::Implementation {
     const ReceiverView* view = assembler_.add_part(std::move(part));
     if (view == nullptr || !is_complete) return view != nullptr;
     queues_.record_view(view->timestamp, now);
-    validity_.record_view();
+    validity_.record_view(view->position > view_.position);
     if (view->position > view_.position) receive_view(*view, now);
     return true;
   }
@@ -436,7 +436,7 @@ class Receiver::Implementation {
   BackupTable backups_{options_.sender_count, journal_.get_record(), output_};
   RunTracker runs_{options_.sender_names, claims_, output_};
   OfferLease lease_{options_.profile.retire_after};
-  ViewValidity validity_;
+  ViewValidity validity_{options_.replica_count};
   bool has_requested_removal_ = false;
   bool has_left_ = false;
   std::string copy_address_;
@@ -469,7 +469,7 @@ void Receiver::set_replica_connected(ReplicaIndex replica, bool is_connected) {
 
 void Receiver::receive_view(ReceiverView view, TimePoint now) {
   implementation_->queues_.record_view(view.timestamp, now);
-  implementation_->validity_.record_view();
+  implementation_->validity_.record_view(view.position > implementation_->view_.position);
   implementation_->receive_view(std::move(view), now);
 }
 

@@ -106,6 +106,8 @@ if(NOT TFB_SANITIZERS)
     set_tests_properties(simulation_known_issue_${name}
                          PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: ${symptom}")
   endfunction()
+  add_known_issue(inclusion_below_saved_frames "ledger: run [0-9]+ cannot change its senders"
+                  --profile extents --seed 6202433)
   add_known_issue(drop_in_a_concurrent_run "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"

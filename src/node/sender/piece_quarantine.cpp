@@ -24,6 +24,8 @@ std::filesystem::path write_quarantined_piece(const std::filesystem::path& data_
     }
     sync_file_and_directory(file.get(), path);
   } catch (const std::system_error& error) {
+    std::error_code ignored_error;
+    remove(path, ignored_error);  // A part of the piece would only keep the file system full.
     throw std::system_error(error.code(), "cannot quarantine a saved piece as " + path.string());
   }
   return path;

@@ -171,13 +171,21 @@ class SenderNode final : SenderOutput {
   void announce_run(const RunInfo& run) override {
     store_.announce_run(run, static_cast<SenderId>(context_.node.index));
   }
-  // A failure ends the process, which keeps the piece and its journal for the next one.
+  // A failure ends the process, which keeps the piece and its journal for the next one. A frame
+  // without a digest is not known to be saved, so it must not stop the run.
   void quarantine_piece(PieceHandle piece, const FrameIdentity& frame) override {
-    const auto path =
-        write_quarantined_piece(context_.node.data_directory, frame, store_.get_segments(piece));
-    log_error(
-        "piece_quarantined",
-        {{"run_id", frame.key.run_id}, {"frame_id", frame.key.frame_id}, {"path", path.string()}});
+    try {
+      const auto path =
+          write_quarantined_piece(context_.node.data_directory, frame, store_.get_segments(piece));
+      log_error("piece_quarantined", {{"run_id", frame.key.run_id},
+                                      {"frame_id", frame.key.frame_id},
+                                      {"path", path.string()}});
+    } catch (const std::system_error& error) {
+      if (frame.frame_digest != FrameDigest{} || frame.run_uid == RunUid{}) throw;
+      log_error("piece_not_quarantined", {{"run_id", frame.key.run_id},
+                                          {"frame_id", frame.key.frame_id},
+                                          {"cause", std::string(error.what())}});
+    }
   }
   void store_state(ByteView state) override { store_.store_state(state); }
 

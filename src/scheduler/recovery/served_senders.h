@@ -16,8 +16,8 @@ class ServedSenders {
     const std::size_t index = to_integer(sender_id);
     if (index >= senders_.size() || senders_[index]) return std::nullopt;
     senders_.set(index);
-    return 2 * senders_.count() > state.listed_sender_count ? SenderService::kMajority
-                                                            : SenderService::kSome;
+    const bool is_majority = senders_.count() == state.listed_sender_count / 2 + 1;
+    return SenderService{is_majority ? state.position : 0, /*has_served=*/true};
   }
 
  private:

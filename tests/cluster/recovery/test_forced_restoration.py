@@ -51,6 +51,28 @@ def test_frame_released_while_the_senders_were_down_is_not_restored_as_lost(clus
     assert (report["total"], report["reconstructed"]) == (1, 1)
 
 
+def test_sender_that_cannot_keep_an_unverified_piece_as_a_file_goes_on(cluster):
+    present, absent = SENDERS
+    (cluster.get_data_directory(present) / "quarantine").touch()
+    start_run_at_zero(cluster)
+    stop_survivor(cluster)
+    for name in RECEIVERS[:-1]:
+        cluster.nodes[name].send_signal(signal.SIGSTOP)
+    for name in SENDERS:
+        with tfb.PieceProducer(cluster.get_data_directory(name)) as producer:
+            producer.publish_loan(1, 0, producer.loan_buffer(1))
+    wait_until(lambda: cluster.select_records("frame_assigned"))
+    for name in SCHEDULERS[1:]:
+        cluster.nodes[name].send_signal(signal.SIGSTOP)
+    for name in [absent, *RECEIVERS[:-1]]:
+        cluster.kill_node(name)
+    force_recovery(cluster)
+
+    with tfb.PieceProducer(cluster.get_data_directory(present)) as producer:
+        wait_until(lambda: any(event.is_release for event in producer.poll_events()))
+    assert cluster.nodes[present].poll() is None
+
+
 def test_frame_of_a_receiver_that_returned_from_retirement_is_restored(cluster):
     start_run_at_zero(cluster)
     for name in RECEIVERS[:-1]:

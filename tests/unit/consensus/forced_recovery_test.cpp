@@ -136,7 +136,7 @@ TEST_F(CompetingRecoveryTest, RecoveryThatHasLostItsMajorityYieldsToItsReplaceme
 
 class ServingRecoveryTest : public CompetingRecoveryTest {
  protected:
-  void start_serving_replica(ReplicaIndex index, SenderService service = SenderService::kSome) {
+  void start_serving_replica(ReplicaIndex index, SenderService service = {.has_served = true}) {
     get_replica(index).start_process();
     cluster_.run_for(100ms);
     ASSERT_TRUE(get_replica(index).consensus->is_leader());
@@ -167,7 +167,7 @@ TEST_F(ServingRecoveryTest, ReturningMajorityYieldsToALaterRecoveryThatServesSen
 }
 
 TEST_F(ServingRecoveryTest, MajorityThatServesSendersOutlastsALaterRecoveryThatServesFewOfThem) {
-  get_replica(0).consensus->record_sender_service(SenderService::kMajority);
+  get_replica(0).consensus->record_sender_service({100, true});
   cluster_.run_for(100ms);
   cut_links_of_replica(2);
   start_serving_replica(2);
@@ -183,15 +183,27 @@ TEST_F(ServingRecoveryTest, MajorityThatServesSendersOutlastsALaterRecoveryThatS
 }
 
 TEST_F(ServingRecoveryTest, CutOffMajorityYieldsToALaterRecoveryThatHasServedMostSenders) {
-  get_replica(0).consensus->record_sender_service(SenderService::kMajority);
+  get_replica(0).consensus->record_sender_service({100, true});
   cluster_.run_for(100ms);
   cut_links_of_replica(2);
-  start_serving_replica(2, SenderService::kMajority);
+  start_serving_replica(2, {200, true});
   cluster_.set_link_cut(0, 2, false);
   cluster_.set_link_cut(1, 2, false);
   EXPECT_NO_THROW(cluster_.run_for(500ms));
   cluster_.heal_links();
   expect_exit(0);
+}
+
+TEST_F(ServingRecoveryTest, LaterRecoveryYieldsToAMajorityThatHasTakenItsSendersBack) {
+  cut_links_of_replica(2);
+  start_serving_replica(2, {200, true});
+  get_replica(0).consensus->record_sender_service({300, true});
+  cluster_.run_for(100ms);
+  cluster_.set_link_cut(2, 0, false);
+  cluster_.set_link_cut(2, 1, false);
+  EXPECT_NO_THROW(cluster_.run_for(500ms));
+  cluster_.heal_links();
+  expect_exit(2);
 }
 
 // Both lead the same term, which the simulated cluster does not allow, so the test drives them.
