@@ -435,13 +435,14 @@ HolderSelector::Eligibility BackupReviewer::get_eligibility(FrameKey key, const 
       eligibility.empty_holder_ids.push_back(backup.holder_id);
     }
   }
-  std::optional<ReceiverId> first_id =
-      has_slot_on_owner_host(state_, frame) ? copies.slot_receiver_id : std::nullopt;
+  std::vector<ReceiverId> receiver_ids;
+  if (copies.slot_receiver_id && has_slot_on_owner_host(state_, frame))
+    receiver_ids.push_back(*copies.slot_receiver_id);
   for (const AttemptId attempt : protection.attempts) {
     const BackupRecord& backup = *frame.copies.find_backup(attempt);
     if (is_transfer_overdue(backup, plan, now)) continue;
-    first_id = first_id.value_or(backup.holder_id);
-    eligibility.is_on_two_hosts |= !are_on_one_host(state_, *first_id, backup.holder_id);
+    receiver_ids.push_back(backup.holder_id);
+    eligibility.is_on_two_hosts |= !are_on_one_host(state_, receiver_ids.front(), backup.holder_id);
   }
   return eligibility;
 }
