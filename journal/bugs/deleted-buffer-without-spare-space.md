@@ -24,7 +24,13 @@ A sender that must stop moves the pieces although the readout has the file open.
 
 **Cost.** Until the readout closes the file, a kill of the sender loses the pieces.
 
-**Still open.** A stop's move also frees the deleted file's tables. A readout that only polls then gets no error, and any readout can get SIGBUS on a
-full file system, as an independent tester, a model, showed in 2 of 2 runs each. No saved frame is lost.
+**A regression of this fix.** An independent tester, a model, found that the move also freed the deleted file's header. A readout that only polled
+then saw no active run, never published, and so never got its error: every later frame was dropped. The move now keeps the header's page and the
+producer's, and neither `poll_event` nor the producer's destructor reads the freed tables.
 
-**Tests.** `test_deleted_buffer_with_a_full_ring_is_restored_on_a_full_file_system`.
+**Still open.** A readout that writes to its region can get SIGBUS on the full file system. With less than those 128 KiB free, the move keeps nothing, and the
+readout gets SIGBUS at its next poll. Keeping them even then was rejected: the next sender could not reserve its buffer until the readout closes
+the file, which an idle one never does.
+
+**Tests.** `test_deleted_buffer_with_a_full_ring_is_restored_on_a_full_file_system` and
+`test_polling_readout_learns_that_a_stop_has_moved_its_deleted_buffer`.

@@ -269,7 +269,9 @@ void PieceProducer::finish_run(std::uint64_t run_id, std::uint64_t last_frame_id
 std::optional<PieceEvent> PieceProducer::poll_event() {
   Implementation& state = *implementation_;
   state.owner.check_is_current("poll_event");
-  if (!state.table.has_pending_event()) return std::nullopt;
+  // The sender may have freed the tables of a file that it replaces.
+  if (state.layout.sender->is_being_replaced() || !state.table.has_pending_event())
+    return std::nullopt;
   const UpdateGuard guard(*state.layout.producer);
   // The next producer gets the remaining events.
   if (state.layout.sender->is_being_replaced()) return std::nullopt;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <thread>
@@ -294,10 +295,22 @@ std::uint64_t get_available_bytes(const MappedFile& file) {
   return space(directory).available;
 }
 
-// Frees each part of `file` before it writes that part, so that nothing needs its space twice.
+// The pages that a producer uses until it learns of the replacement, in ascending order. Without
+// spare space for them, none: the next sender could not reserve its buffer.
+std::vector<ByteView> list_kept_pages(const MappedFile& file) {
+  static_assert(offsetof(ProducerState, overflow_ranges) <= kPageBytes);
+  if (!file.is_locked_elsewhere(kProducerLockOffset) || get_available_bytes(file) < 2 * kPageBytes)
+    return {};
+  return {file.get_bytes().first(kPageBytes),
+          file.get_bytes().subspan(file.get_offset(PieceLayout(file).producer), kPageBytes)};
+}
+
+// Frees each part of `file` before it writes that part, so that only list_kept_pages need their
+// space twice.
 void move_file_ranges(const MappedFile& file, std::span<const ByteView> ranges, int destination) {
   constexpr std::ptrdiff_t kStepBytes = 2 << 20;  // A huge page.
   const ByteView bytes = file.get_bytes();
+  const std::vector<ByteView> kept_pages = list_kept_pages(file);
   const std::uint8_t* position = bytes.data();
   for (const ByteView range : ranges) {
     free_range(file, position, range.data());
@@ -310,7 +323,12 @@ void move_file_ranges(const MappedFile& file, std::span<const ByteView> ranges, 
     for (position = range.data(); position < end; position += part.size()) {
       const std::ptrdiff_t offset = position - bytes.data();
       part.assign(position, position + std::min(end - position, kStepBytes - offset % kStepBytes));
-      free_range(file, bytes.data(), position + part.size());
+      const std::uint8_t* begin = bytes.data();
+      for (const ByteView page : kept_pages) {
+        free_range(file, begin, std::min(page.data(), position + part.size()));
+        begin = page.data() + page.size();
+      }
+      free_range(file, begin, position + part.size());
       write_at_offset(destination, offset, part);
     }
   }
@@ -373,7 +391,11 @@ void free_unused_region(const MappedFile& file) noexcept {
       return;
     }
     const PieceLayout layout(file);
-    if (!find_unreleased_pieces(layout).empty()) return;
+    // A read of a file whose content a sender has moved would allocate its pages again.
+    struct stat status {};
+    const bool is_moved = fstat(file.get_descriptor(), &status) == 0 &&
+                          static_cast<std::uint64_t>(status.st_blocks) * 512 < layout.region.size();
+    if (is_moved || !find_unreleased_pieces(layout).empty()) return;
     free_range(file, layout.region.data(), layout.region.data() + layout.region.size());
   } catch (const std::exception&) {
     return;  // The space is then free once every process has closed the file.

@@ -1,5 +1,6 @@
 """The restoration of a deleted pieces.buffer that fills over half of its file system."""
 
+import faulthandler
 import os
 import shutil
 import subprocess
@@ -61,6 +62,46 @@ def deliver_pieces_of_a_deleted_buffer(directory, piece_bytes, is_open, is_full)
             lambda: next(filter(None, (consumer.acquire_frame(0) for consumer in consumers)), None)
         ) as frame:
             assert bytes(frame.pieces[0]) == bytes([frame.frame_id + 1]) * piece_bytes
+
+
+@run_on_isolated_host
+def stop_sender_beside_a_polling_readout(directory, spare_bytes):
+    cluster = LocalCluster(directory)
+    cluster.replace_in_cluster_file("slot_bytes = 4096", "slot_bytes = 2_000_000")
+    cluster.replace_in_cluster_file("slot_count = 64", "slot_count = 2")
+    data_directory = cluster.get_data_directory(SENDERS[0])
+    data_directory.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=70m", "tmpfs", data_directory], check=True)
+    cluster.start_cluster()
+    producers = start_run(cluster)
+    for producer in producers:
+        assert producer.publish_loan(1, 0, producer.loan_buffer(900_000))
+    assert wait_for_outcomes(producers[1], 1) == {0: "saved"}
+    with (data_directory / "filler").open("wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(data_directory).free - spare_bytes)
+
+    (data_directory / "pieces.buffer").unlink()
+    cluster.stop_node(SENDERS[0])
+    cluster.start_node(SENDERS[0])
+    wait_until(lambda: shutil.disk_usage(data_directory).free <= spare_bytes)
+
+    faulthandler.disable()  # It would write the expected failure past the capture of stderr.
+    assert not producers[0].poll_events()
+    assert producers[0].get_run().is_active
+    with pytest.raises(tfb.TfbError, match="open it again"):
+        producers[0].skip_frame(1, 1)
+    producers[0].close()
+    with open_producer(cluster, SENDERS[0]) as producer:
+        assert len(producer.get_held_pieces()) == 1
+
+
+def test_polling_readout_learns_that_a_stop_has_moved_its_deleted_buffer(tmp_path):
+    stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=160 * 1024)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="poll_events gets SIGBUS")
+def test_polling_readout_survives_the_move_of_its_buffer_on_a_full_file_system(tmp_path):
+    stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=0)
 
 
 # The larger pieces do not fit beside the deleted buffer either.
