@@ -54,7 +54,9 @@ On real processes, 8 x 280 ran at 71 Hz for 80 s on four busy cores. Each of 16 
 | 1 | 102; 36.5% off | 0; 8.4% | 678, 1,185 | 708, 1,463 |
 | 2 | 0; 8.5% | 0; 8.5% | 735, 1,219 | 720, 1,247 |
 
-No run on separate machines has had this change.
+On 33 separate machines, three runs of the full shape with this and the day's other changes stayed within 9.0%. One run without them had 86 violations,
+on machines with more steal. With every machine also paused for 30% of the time, the balance still broke: 113 violations, against 141 before.
+That run had 28 elections and 522 drops, and its receivers were both above and below their shares. It was not traced.
 
 ## Open
 
