@@ -34,6 +34,7 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     const auto sender_id = static_cast<SenderId>(index);
     if (entries_[index].connection) close_connection(sender_id);
     mark_unreachable(sender_id);
+    entries_[index].has_timed_out = false;
     entries_[index].is_suspended = ++host_sender_counts[entries_[index].host] > kInitialDialCount;
     greeting.sender_id = sender_id;
     const auto create_greeting = [this, greeting]() mutable {
@@ -87,7 +88,10 @@ std::vector<IncomingConnection*> SenderConnections::list_missing_connections(
 void SenderConnections::request_connection(SenderId sender_id) {
   if (to_integer(sender_id) >= entries_.size()) return;
   Entry& entry = entries_[to_integer(sender_id)];
-  if (!entry.connection && !entry.is_suspended) entry.dialer->restart_dialing();
+  // The dials ahead of an untried one may be those of frozen processes on a healthy host.
+  if (entry.connection || (entry.is_suspended && entry.has_timed_out)) return;
+  entry.is_suspended = false;
+  entry.dialer->restart_dialing();
 }
 
 // A path that has only become longer must keep its connection, which has pieces in flight.
@@ -164,7 +168,7 @@ void SenderConnections::suspend_dialer(std::size_t index) {
   }
   if (successor == nullptr) return;
   failed.dialer->stop_dialing();
-  failed.is_suspended = true;
+  failed.is_suspended = failed.has_timed_out = true;
   mark_unreachable(static_cast<SenderId>(successor - entries_.data()));
   if (std::exchange(successor->is_suspended, false)) {
     successor->dialer->start_dialing();

@@ -77,6 +77,24 @@ TEST_F(TransferTest, DialsFewSendersOfASlowHostAtOnce) {
   wait_until([&] { return connected_senders_.size() == kSenderCount; });
 }
 
+TEST_F(TransferTest, AttemptDialsItsSendersWhileFrozenOnesOfTheirHostFillTheDialWindow) {
+  add_senders(kSenderCount);
+  const std::size_t running_index = (to_integer(kReceiverId) + kSenderCount - 1) % kSenderCount;
+  std::vector<FileDescriptor> listeners;
+  for (std::size_t index = 0; index < kSenderCount; ++index) {
+    if (index == running_index) continue;
+    senders_[index]->transport.reset();
+    listeners.push_back(create_listening_socket(
+        parse_numeric_address({"127.0.0.1", senders_[index]->port}).value(), tune_control_socket));
+  }
+  const auto& failure_count = get_network_counters().failed_dial_count;
+  const std::uint64_t initial_count = failure_count;
+  create_receiver();
+  begin_frame(create_frame(std::vector<std::uint64_t>(kSenderCount, 100)));
+  wait_until([&] { return !connected_senders_.empty() || failure_count > initial_count; });
+  EXPECT_EQ(failure_count, initial_count);
+}
+
 class IdleSilentHostTest : public TransferTest, public testing::WithParamInterface<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(SenderCount, IdleSilentHostTest, testing::Values(1, 2));
 
