@@ -5,6 +5,8 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
+#include <thread>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -14,6 +16,9 @@ namespace tfb {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
+// The memory of a predecessor that has exited stays attached while a process reads it in /proc.
+constexpr int kMaxDetachCheckCount = 200;
+constexpr std::chrono::milliseconds kDetachCheckPeriod{10};
 
 }  // namespace
 
@@ -44,7 +49,11 @@ void RestartRecordStore::attach_segment(const std::string& replica_identity) {
   check_system_call(reinterpret_cast<std::intptr_t>(address), "shmat");
   segment_.reset(static_cast<Segment*>(address));
   shmid_ds status{};
-  check_system_call(shmctl(id, IPC_STAT, &status), "shmctl");
+  for (int count = 0; count < kMaxDetachCheckCount; ++count) {
+    check_system_call(shmctl(id, IPC_STAT, &status), "shmctl");
+    if (status.shm_nattch == 1) break;
+    std::this_thread::sleep_for(kDetachCheckPeriod);
+  }
   if (status.shm_perm.cuid != geteuid() || status.shm_nattch != 1) {
     throw std::runtime_error(fmt::format("shmid={} has cuid={} and nattch={}: expected {} and 1",
                                          id, status.shm_perm.cuid, status.shm_nattch, geteuid()));
