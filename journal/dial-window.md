@@ -31,5 +31,5 @@ In the second row, a sender gets the CPU only about every 5 s, so even a lone ha
 
 ## Cost
 
-If the first two senders of a host are silent while its others answer, those are dialed 1.6 s later. Refused dials are not limited.
+If the first two senders of a host are silent while its others answer, those are dialed 1.6 s later, or [after 5 s if they are frozen](bugs/frozen-senders-block-dials.md), unless an attempt needs them. Refused dials are not limited.
 The run on separate machines has not been repeated.

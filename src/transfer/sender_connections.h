@@ -50,7 +50,7 @@ class SenderConnections {
     std::string host;
     TimePoint dial_time;  // When its latest dial began.
     bool is_unreachable = true;
-    bool is_suspended = false;  // It waits until another dialer has an answer from its host.
+    bool is_suspended = false;   // It waits until another dialer has an answer from its host.
     bool has_timed_out = false;  // Any dial since connect_to_senders has suspended it.
     bool is_scheduled = false;
     bool has_early_piece = false;

@@ -109,13 +109,20 @@ class LocalCluster:
             child.wait()
         self.remove_restart_records()
 
-    def remove_restart_records(self):
-        """Has the effect of a reboot on the schedulers that have exited."""
+    def list_restart_records(self):
+        """Returns the shared memory ids of the schedulers that have exited."""
         process_ids = {str(child.pid) for child in self.children}
         header, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
-        for segment in (dict(zip(header, row, strict=True)) for row in rows):
-            if segment["lpid"] in process_ids and segment["nattch"] == "0":
-                subprocess.run(["ipcrm", "--shmem-id", segment["shmid"]], check=True)
+        return [
+            segment["shmid"]
+            for segment in (dict(zip(header, row, strict=True)) for row in rows)
+            if segment["lpid"] in process_ids and segment["nattch"] == "0"
+        ]
+
+    def remove_restart_records(self):
+        """Has the effect of a reboot on the schedulers that have exited."""
+        for segment_id in self.list_restart_records():
+            subprocess.run(["ipcrm", "--shmem-id", segment_id], check=True)
 
     def start_program(self, *arguments, stderr=None):
         command = list(map(str, arguments))

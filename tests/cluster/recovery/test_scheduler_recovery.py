@@ -1,7 +1,9 @@
 """Recovery of the schedulers from restarts, old logs and damaged ledgers."""
 
+import ctypes
 import shutil
 import signal
+import time
 from functools import partial
 
 import pytest
@@ -64,6 +66,21 @@ def test_two_replicas_of_three_build_after_restarts(operator_cluster, signal_num
         cluster.wait_for_status(lambda status: status["has_majority"])
     cluster.start_run(50)
     assert cluster.finish_run(50)["reconstructed"] == 50
+
+
+def test_restarted_replica_awaits_its_predecessors_restart_record(operator_cluster):
+    """A reader of /proc keeps the memory of a process attached after its exit."""
+    cluster = operator_cluster
+    cluster.kill_node(SCHEDULERS[0])
+    (segment_id,) = wait_until(cluster.list_restart_records)
+    cluster.kill_node(SCHEDULERS[2])
+    libc = ctypes.CDLL(None)
+    libc.shmat.restype = ctypes.c_void_p
+    address = ctypes.c_void_p(libc.shmat(int(segment_id), None, 0))
+    cluster.start_node(SCHEDULERS[0])
+    time.sleep(0.3)
+    assert libc.shmdt(address) == 0
+    cluster.wait_for_status(lambda status: status["has_majority"])
 
 
 def test_old_disk_forms_no_majority_with_a_lagging_replica(operator_cluster, tmp_path):
