@@ -5,7 +5,8 @@
 **How it showed:** A replica that was started just after its predecessor's exit logged `restart_record_unavailable` with `nattch=2`. With the third replica down, no majority formed.
 
 **Cause:** The replica refuses a segment that another process has attached. The likely holder was the predecessor's memory, which outlives the process while
-any monitor reads it in `/proc`. That was not observed directly.
+any monitor reads it in `/proc`. That was not observed directly, but later runs left segments that an unrelated process had detached last. The test harness
+missed those, and now also recognizes a segment by its creator.
 
 **Fix:** The replica waits up to 2 s for the detachment. A segment that stays attached delays the start by that time.
 

@@ -116,7 +116,8 @@ class LocalCluster:
         return [
             segment["shmid"]
             for segment in (dict(zip(header, row, strict=True)) for row in rows)
-            if segment["lpid"] in process_ids and segment["nattch"] == "0"
+            # A reader of /proc can be the last process to detach it.
+            if {segment["cpid"], segment["lpid"]} & process_ids and segment["nattch"] == "0"
         ]
 
     def remove_restart_records(self):

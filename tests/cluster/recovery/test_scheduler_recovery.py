@@ -72,14 +72,15 @@ def test_restarted_replica_awaits_its_predecessors_restart_record(operator_clust
     """A reader of /proc keeps the memory of a process attached after its exit."""
     cluster = operator_cluster
     cluster.kill_node(SCHEDULERS[0])
-    (segment_id,) = wait_until(cluster.list_restart_records)
+    segment_ids = wait_until(cluster.list_restart_records)
     cluster.kill_node(SCHEDULERS[2])
     libc = ctypes.CDLL(None)
     libc.shmat.restype = ctypes.c_void_p
-    address = ctypes.c_void_p(libc.shmat(int(segment_id), None, 0))
+    addresses = [libc.shmat(int(segment_id), None, 0) for segment_id in segment_ids]
     cluster.start_node(SCHEDULERS[0])
     time.sleep(0.3)
-    assert libc.shmdt(address) == 0
+    for address in addresses:
+        assert libc.shmdt(ctypes.c_void_p(address)) == 0
     cluster.wait_for_status(lambda status: status["has_majority"])
 
 
