@@ -11,7 +11,11 @@ Its first rule accepted `unreachable` too, which a review showed to hide this bu
 
 **Cost:** One byte in a status or report, or up to ten after a stall, and up to one log line per second.
 
-**Open:** A first long stall that lasts at the drop is a silence, because nothing tells it from a cut.
+A later tester found senders `unreachable` whose full link had lost their statuses: 25 and 21 drops in two runs. Such a silence is now `link` if the
+sender has stated its queue within a frame deadline and has not exited: 0, 3 and 0 in three runs. `ASenderWhoseFullLinkLosesItsStatusesIsNotUnreachable` shows it.
+
+**Open:** The frames whose reports were late for that reason are `missing_piece` without a cause. One run on 33 stalling machines had 4 wrong names in 522 drops,
+which were not traced. A first long stall that lasts at the drop is a silence, because nothing tells it from a cut.
 
 **Tests:** `DropCauseTest`, `DropAttributionTest.AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable` and its neighbours,
 `QueueMonitorTest.EchoesThatWaitForAStalledProcessAreNoQueueOnItsLink`, `test_measured_cpu_wait_justifies_a_name_but_no_drop`.

@@ -153,8 +153,13 @@ void DropAttribution::add_sender_outages(Tally& tally) const {
     const SampleMask outages = history.get_samples(grid);
     const SampleMask stalls = get_sender_stalls(context_, id, tally.get_free_samples(), grid);
     SampleMask explained = stalls | queues.cpu.get_samples(grid);
-    if (context_.farm.get_queues().has_data_contact(id))
-      explained |= get_link_samples(queues, NodeRole::kSender, grid);
+    // The lost statuses would have repeated the statement.
+    if (context_.farm.get_queues().has_data_contact(id) &&
+        !context_.farm.get_sender(id).has_exited &&
+        get_link_samples(queues, NodeRole::kSender, grid) != 0) {
+      tally.add_sender(Attribution::kLink, id, outages & ~explained);
+      explained = outages;
+    }
     tally.add_sender(Attribution::kCpu, id, outages & stalls);
     tally.add_sender(Attribution::kUnreachable, id, outages & ~explained);
   }

@@ -200,6 +200,23 @@ TEST_F(DropAttributionTest, AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable) {
   }
 }
 
+TEST_F(DropAttributionTest, ASenderWhoseFullLinkLosesItsStatusesIsNotUnreachable) {
+  QueueReport queues = kOverloadedLink;
+  queues.has_data_contact = true;
+  state_sender_queues({{SenderId{2}, queues}});
+  start_leader(std::vector<double>(200, 1));
+  for (const auto& entry : proposer_->get_state().receiver_ids)
+    receivers_missing_a_piece_.insert(entry.second);
+  edit_report_ = [](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) slot.missing_senders = {SenderId{2}};
+  };
+  publish_frames(1, 300ms);
+  up_sender_count_ = 2;
+  advance_by(1500ms);
+  ASSERT_EQ(list_commands<DropFrames>().size(), 1);
+  EXPECT_EQ(list_commands<DropFrames>().front().attribution, Attribution::kLink);
+}
+
 TEST_F(DropAttributionTest, AMissingPieceHasTheCauseThatItsSenderDeclares) {
   start_leader({1});
   publish_frame(0, 2);
