@@ -1,7 +1,5 @@
 """The open bugs of flow control and balance, as expected failures. Each stops at its first seed."""
 
-import re
-
 import pytest
 from simulator_runs import BrokenPromiseError, run_seeds, run_simulator
 
@@ -32,17 +30,8 @@ def test_overloaded_receiver_links_are_used_and_no_sender_is_named():
     run_simulator("bin/tfb-simulate", list_receiver_overload_arguments(0), [])
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, reason="a third of the seeds save under 95%")
 def test_receiver_links_that_become_overloaded_are_used_and_no_sender_is_named():
-    """Only goodput may fail, down to 80%, and in at most 10 of the 16 seeds."""
-    try:
-        run_simulator("bin/tfb-simulate", list_receiver_overload_arguments(3), ["P9:"])
-    except BrokenPromiseError as error:
-        violations = re.findall(r"^seed \d+ failed: (.*)", str(error), re.MULTILINE)
-        assert all("of what the bottleneck can carry" in text for text in violations), violations
-        assert all(float(re.search(r"([\d.]+)%", text)[1]) >= 80 for text in violations), violations
-        assert len(violations) <= 10, violations
-        raise
+    run_simulator("bin/tfb-simulate", list_receiver_overload_arguments(3), [])
 
 
 @mark_open_bug("the attempts from before the limit occupy the link, and expire")

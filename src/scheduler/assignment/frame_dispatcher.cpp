@@ -236,8 +236,12 @@ std::size_t FrameDispatcher::count_parallel_links(TimePoint now) {
       is_recent(senders.get_shared_silence_time())) {
     return 0;
   }
-  // A queue that no node has stated must not be made to lose more packets.
-  if (!bottleneck.receiver_id && is_recent(senders.get_stall_report_time())) return 0;
+  // A queue that no node has stated must not be made to lose more packets. An attempt that has lost
+  // some repeats its report, so an older one is from an attempt that has ended.
+  if (!bottleneck.receiver_id &&
+      now - senders.get_stall_report_time() <= admission_.get_allowance()) {
+    return 0;
+  }
   const std::size_t link_count = turns_.get_host_links().get_usable_link_count();
   const double offered_count =
       admission_.get_estimate().open_count / admission_.get_carried_share();

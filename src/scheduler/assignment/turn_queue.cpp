@@ -414,7 +414,7 @@ bool TurnQueue::is_crowded(ReceiverId receiver_id, const Preference& preference,
   if (uplinks_.is_full(receiver_id, now)) return true;
   return preference.attempts_per_hz &&
          static_cast<double>(count_open_attempts(receiver_id)) >=
-             *preference.attempts_per_hz * state_.get_receiver(receiver_id).capacity_hz + 1;
+             *preference.attempts_per_hz * state_.get_receiver(receiver_id).capacity_hz;
 }
 
 bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now) {

@@ -35,7 +35,7 @@ class TurnQueue {
     bool allows_link_test = false;   // The farm has bandwidth for an attempt that may be wasted.
     // How much later than the earliest the turn of a receiver with a shorter queue may be.
     VirtualTime max_lead = 0;
-    // The open attempts over the farm's capacity. A receiver that has one more than its share of
+    // The open attempts over the farm's capacity. A receiver that has its share of
     // them is chosen last.
     std::optional<double> attempts_per_hz;
 
