@@ -53,3 +53,6 @@ The aim is 20,000 seeds of each profile without a failure. These are far fewer: 
 | `recovery-runs` | 2,500, from 93,020,000 | With those three fixed | None |
 | `operations` | 2,500, from 93,020,000 | The same | 93021705: [a drop that named a removed job](bugs/drop-names-removed-job.md) |
 | `recovery-extents` | 500, from 93,030,000 | With that fixed, and with repeated frame ids | None |
+| `recovery` | 1,500, from 93,040,000 | The same | 2: [the rest of the adoption's bug](bugs/adoption-confirms-other-bytes.md) |
+| `recovery-jobs` | 1,500, from 93,040,000 | The same | None |
+| `recovery-extents` | Under 1,500, from 93,040,000 | The same | 2 with that symptom, which the same fix has removed |

@@ -7,11 +7,13 @@ transfer, the former receiver returned and claimed the first one. The readouts g
 
 **Cause:** An adoption revoked the open attempt and became the frame's outcome. A sender cannot compare a frame digest with its piece.
 
-**Fix:** A claim waits while the log has that key as an unsaved frame that is not assigned to the claimant. The same content is then attached, other
+**Fix:** An adoption waits while the log has that key as an unsaved frame. The same content is then attached, other
 content stays as a file, and after a drop the copy is adopted as a late frame.
 
-**Cost:** Such a frame can be dropped and delivered late where it was saved before. An attempt on the claimant itself is still replaced, because it is
-normally the one whose save was lost.
+**Cost:** Such a frame can be dropped and delivered late where it was saved before.
 
-**Tests:** `simulation_adoption_beside_other_bytes_in_transfer` and `ClaimArbiterTest.AdoptionWaitsForTheOutcomeOfAFrameInTransfer`, which replaces the
+**Failed attempt:** At first an attempt on the claimant itself was still replaced. A returning receiver can be given the new frame before its claim
+is read: 4 failures in sweeps of `recovery` and `recovery-extents`, such as seed 93040181.
+
+**Tests:** `simulation_adoption_beside_other_bytes_*` and `ClaimArbiterTest.AdoptionWaitsForTheOutcomeOfAFrameInTransfer`, which replaces the
 test that required the revocation.

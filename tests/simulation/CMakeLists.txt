@@ -53,6 +53,7 @@ add_seed_test(restored_save_of_an_unknown_frame recovery-jobs 61003171)
 add_seed_test(late_release_of_last_pieces recovery-jobs 9100327)
 add_seed_test(sent_piece_of_a_continued_run recovery-jobs 93011360)
 add_seed_test(adoption_beside_other_bytes_in_transfer recovery 125)
+add_seed_test(adoption_beside_other_bytes_on_the_claimant recovery 93040181)
 # These have found planted bugs that the first 100 seeds miss.
 add_seed_test(frames_of_a_stopped_calibration operations 138)
 if(NOT TFB_SANITIZERS)

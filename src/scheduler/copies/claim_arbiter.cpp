@@ -133,9 +133,12 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
   // The senders have sent pieces with this key, and would report them as saved after an adoption.
   // Only the save of those pieces shows whether they are this copy's content.
   const FrameRecord* frame = state_.find_frame(claim.key);
-  if (frame != nullptr && !frame->is_saved && frame->receiver_id != copy.receiver_id)
+  const bool is_adoptable = can_adopt_frame(state_, claim);
+  if (frame != nullptr && !frame->is_saved &&
+      (is_adoptable || frame->receiver_id != copy.receiver_id)) {
     return std::nullopt;
-  if (can_adopt_frame(state_, claim)) {
+  }
+  if (is_adoptable) {
     if (claim.is_slot()) disown_unplaced_frames(report, now);
     propose_command_(AdoptFrame{copy}, now);
     return std::nullopt;
