@@ -89,4 +89,4 @@ A receiver's stalls are not subtracted; they delay few attempts, so they move th
 ## Stolen CPU time
 
 `production.toml`, compressed to 36 s with all its faults, ran while a real-time loop took a tenth of each of 32 CPUs in bursts with a median of 50 ms.
-It dropped nothing before these changes, or with them and the stall margin (one run each). So that load does not reproduce the 9% that real steal has cost, probably because the kernel moves a process to another CPU.
+It dropped nothing before these changes, or with them and the stall margin (one run each). A later series under such a load did drop frames: 208, 19 and 0 before, and 0, 11 and 0 at `20ea8708`. So that case is still open.
