@@ -177,3 +177,9 @@ def test_frames_that_expire_before_a_late_run_start_are_avoidable_drops(run):
         frame.drop_frame(Outcome.OUTSIDE_RUN)
     report = run.check_promises()
     assert get_failures(report) == {"avoidable": 3}
+
+
+def test_outage_does_not_excuse_outside_run_after_a_saved_frame(run):
+    run.add_fault("kill", ["scheduler-0", "scheduler-1"], 4.9, 9)
+    run.frames[FRAME_ID].drop_frame(Outcome.OUTSIDE_RUN, latency_s=1.9)
+    assert get_failures(run.check_promises()) == {"outcome": 1}

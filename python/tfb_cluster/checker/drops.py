@@ -150,9 +150,25 @@ class _DropChecker:
             )
 
 
+def _check_drops_before_run(history: History, findings: Findings) -> None:
+    """`outside_run` is the reason only of frames that are older than every saved one of the run."""
+    stray_rows = history.list_stray_rows()
+    started_run_ids = set()
+    for row, frame in enumerate(history.ledger.frames):
+        if frame.outcome not in (Outcome.SAVED, Outcome.OUTSIDE_RUN) or row in stray_rows:
+            continue
+        run_id, _ = history.index.get_key(row)
+        if frame.outcome == Outcome.SAVED:
+            started_run_ids.add(run_id)
+        elif run_id in started_run_ids:
+            message = "dropped as outside_run, though an earlier frame of the run is saved"
+            findings.add_violation(Promise.OUTCOME, message, row=row)
+
+
 def check_drops(history: History, occupancy: Occupancy, findings: Findings) -> DropAnalysis:
     checker = _DropChecker(history, occupancy, findings)
     analysis = DropAnalysis()
+    _check_drops_before_run(history, findings)
     causes = {row: checker.find_forcing_cause(row) for row in find_rows(checker.dropped_mask)}
     analysis.overloads = check_goodput(history, causes, findings)
     overloads = [result.overload for result in analysis.overloads]
