@@ -16,4 +16,4 @@ content stays as a file, and after a drop the copy is adopted as a late frame.
 is read: 4 failures in sweeps of `recovery` and `recovery-extents`, such as seed 93040181.
 
 **Tests:** `simulation_adoption_beside_other_bytes_*` and `ClaimArbiterTest.AdoptionWaitsForTheOutcomeOfAFrameInTransfer`, which replaces the
-test that required the revocation.
+test that required the revocation. `AdoptionWaitsForAFrameInTransferToTheClaimantWhichHasOtherBytes` has the attempt on the claimant.

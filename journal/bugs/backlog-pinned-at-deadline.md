@@ -34,7 +34,7 @@ applies while the leader sheds frames. It also applied while a sender was cut, w
 
 **Cost:** A backlog passes over frames with less than the earlier mean and two margins left, which is more than the base duration gave.
 
-**Not fixed:** If attempts become hundreds of ms slower during the outage itself, their expiries look like an overload. In the test's
+**[Fixed since](cut-sender-pins-backlog.md),** as `BacklogDrainsIfTheLatencyRisesDuringTheCut` shows for a rise to 250 ms: If attempts become hundreds of ms slower during the outage itself, their expiries look like an overload. In the test's
 fixture, with a rise from 5 to 350 ms and the second change of the table, 345 of the next 600 frames were lost. The final code was not
 measured in that case.
 

@@ -34,5 +34,5 @@ overload, so they were not discounted. This looks like the open case of
 [saves in bursts](backlog-after-majority-loss.md), for which three changes have failed. No further one was tried.
 
 **Tests:** `OnlyExpiriesOfAttemptsThatHadTimeShowAnOverload` covers the fix deterministically.
-`test_backlog_of_a_partition_at_a_high_rate_is_not_shed` failed in 5 of 6 runs before the fix. It is an expected failure
-that is not strict.
+A cluster test, with 2 senders, 30 receivers and two isolations of 2.2 s, failed in 5 of 6 runs before the fix. It has been removed, because it
+could neither require nor exclude the drops: the latest 20 runs on busy CPUs had none. `KnownIssueBacklogIsShedIfSavesComeInBursts` is the expected failure.

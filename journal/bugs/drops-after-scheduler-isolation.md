@@ -13,4 +13,5 @@ So flow control is not the cause.
 **Fix:** None. A receiver keeps an unacknowledged connection for 3 s, and a sender for 0.3 s. The short timeout was not tried for receivers: their control traffic
 shares a link with the frames, two losses in a row would close it, and a closed connection revokes their attempts. The drops are reported, and no saved frame is lost.
 
-**Test:** `test_isolation_of_all_schedulers_causes_no_avoidable_drop`, an expected failure that is not strict, because the reconnection is a race.
+**Tests:** `KnownIssueConnectionsResumeLateAfterAnIsolationOfAllReplicas` is an expected failure in the simulator, where an isolation of 1.5 s drops frames and a stall of 1.5 s none.
+`test_isolation_of_all_schedulers_keeps_the_other_promises` has the real case. It had 8 to 19 avoidable drops in 20 of 20 runs on busy CPUs, but the reconnection is a race, so it does not require them.

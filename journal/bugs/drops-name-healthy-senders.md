@@ -1,5 +1,7 @@
 # Drops that receivers caused named healthy senders
 
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md). What follows is the earlier state.
+
 **Found by.** An independent tester, a model.
 
 **Symptom.** With all receivers paused, 131 drops named senders. With overloaded receiver links, all 464 drops named a

@@ -1,4 +1,4 @@
-# Frozen senders kept a receiver from the other senders of their host
+# Frozen senders kept a receiver from the other senders of their host (partly open)
 
 **Found by:** An independent tester of the [dial window](../dial-window.md), a model. No release had it.
 
@@ -9,4 +9,4 @@
 **Fix:** An attempt dials each of its senders that has not yet timed out. The tester's case then dropped nothing. A receiver without an attempt still waits,
 about 5 s for every two frozen senders.
 
-**Test:** `AttemptDialsItsSendersWhileFrozenOnesOfTheirHostFillTheDialWindow`.
+**Tests:** `AttemptDialsItsSendersWhileFrozenOnesOfTheirHostFillTheDialWindow`. `KnownIssueReceiverWithoutAFrameDialsARunningSenderLate` is an expected failure.

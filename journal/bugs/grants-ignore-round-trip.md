@@ -1,6 +1,6 @@
 # Grants leave the link of a distant receiver idle
 
-**Fixed**: see [path round trips](../path-round-trips.md). What follows is the state before that.
+**Fixed**: see [path round trips](../path-round-trips.md). **Open:** paths that have grown since the handshakes leave 12% of a link idle until they are measured: `KnownIssueGrantsLeaveALinkIdleUntilItsGrownPathsAreMeasured`. What follows is the state before that fix.
 
 **Found by:** An independent tester, a model.
 

@@ -1,5 +1,7 @@
 # Healthy frames failed with the other frames of a batch
 
+**Closed in 0.4.0:** [serialized redeliveries](../redelivery.md) replace this. A healthy frame can still [fail with corrupt ones](frame-fails-with-other-receivers-frame.md).
+
 **Found.** An independent tester, a model, let workers reconstruct batches and crash on a corrupt frame.
 With every fifth frame corrupt, 23 healthy frames ended `failed`.
 

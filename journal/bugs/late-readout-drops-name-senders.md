@@ -1,6 +1,6 @@
 # With a late readout, the drops of a receiver outage name healthy senders
 
-**Open.** Release 0.2.0 has it too.
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md). The test below passes. What follows is the earlier state, which release 0.2.0 has too.
 
 **Found by:** an independent tester, a model.
 

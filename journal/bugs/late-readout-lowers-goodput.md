@@ -1,4 +1,4 @@
-# With a late readout, an overloaded link saves about 60% of its capacity
+# With a late readout, an overloaded link saves little of its capacity (open)
 
 **Open.** Release 0.2.0 saves nothing in this case, and so does the parent of 71be198.
 
@@ -13,6 +13,9 @@ of which P9 promises 95%. One readout published its pieces late.
 | 1.2 s | 51 | 1 |
 | 1.35 s | 34 to 35 | 3 |
 | 1.45 s | 18 | 1 |
+
+With the source after release 0.4.0, 25 runs with 1.35 s on a busy machine saved 0 to 30 frames/s, with a median of 9. Whether the
+source or the load lowered that was not separated.
 
 The other frames were dropped as `no_bandwidth`. The scenario checker accepted the runs with 1.2 and 1.35 s.
 

@@ -1,6 +1,6 @@
 # When a sender's partition heals, some drops name healthy nodes instead of that sender
 
-**Partly open.** It is a regression: release 0.2.0 named the sender in all 9 comparable runs.
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md). The tests below pass. What follows is the earlier state. It was a regression: release 0.2.0 named the sender in all 9 comparable runs.
 
 **Found by:** an independent tester, a model.
 

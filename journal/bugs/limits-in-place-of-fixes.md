@@ -18,7 +18,6 @@ model check.
 | A frame above 0.8 s on the wire has no retry | A failure at the end of its first attempt needs twice that time. Two attempts at once would need twice the senders' links. |
 | Several stalled disks in a row drop a frame | The deadline and the links allow a finite number of attempts. The number could be higher, but not unlimited. |
 | A second sender fails before its piece has left | That piece exists nowhere else until the deadline. |
-| A host that keeps stalling loses its share | P3 needs a timeout for a silent receiver, and a longer stall looks like a failure. [Stalls within the timeout](stalling-receiver-share.md) no longer cost a share. |
 | Frames that fit only some slots | If all frames fit only half of the receivers, the others cannot get a share. |
 | The loss of every copy | By definition. A sender now [keeps its pieces](lost-after-restore.md) through a move or a restore. |
 | A silent receiver's frames wait for `retire` | Delivering them elsewhere by a timeout breaks P2 if it is only cut off. |

@@ -1,7 +1,7 @@
 # A backup of 0.2.0 is not delivered if its decisions are lost (partly open)
 
 **Partly open:** such a file is now [claimed](../copy-claims.md), and used if the log or the senders have its digest. Otherwise it is kept for `tfb replay`, and counted in `unlisted_backup_count`.
-Tested by `FileOfVersion2StaysUnlessTheLogHasItsDigest` and `FileOfVersion2ClaimsNoRunAndIsKeptAndCounted`. What follows is the earlier state.
+Tested by `FileOfVersion2StaysUnlessTheLogHasItsDigest` and `FileOfVersion2ClaimsNoRunAndIsKeptAndCounted`. `KnownIssueFileOfVersion2IsNotDeliveredIfItsSaveIsLost` is an expected failure. What follows is the earlier state.
 
 **Found by:** An independent tester, a model.
 

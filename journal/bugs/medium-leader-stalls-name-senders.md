@@ -1,4 +1,4 @@
-# Several medium stalls of all replicas drop frames and name healthy senders
+# Several medium stalls of all replicas drop frames and name healthy senders (partly open)
 
 **Found by:** An independent tester, a model.
 
@@ -29,5 +29,6 @@ already did so if it read their statuses before its first check. This was not me
 
 **Tests:** `DropAfterSeveralMediumStallsNamesNoSender`, `OverlappingStallsCountOnce`,
 `BacklogIsAssignedBetweenStallsThatTogetherExceedTheDeadline`,
-`StatusesThatStayOverdueAfterAStallOfTheLeaderLimitTheWindow`. `test_backlog_is_saved_between_repeated_stalls_of_all_replicas`
-shows the remaining drops, in 1 of 16 runs, as an expected failure that is not strict.
+`StatusesThatStayOverdueAfterAStallOfTheLeaderLimitTheWindow`. `test_run_finishes_after_repeated_stalls_of_all_replicas`
+has the real case, which dropped 26 frames in 2 of 20 runs on busy CPUs. `KnownIssueBacklogIsNotAssignedInAShortGapBetweenReplicaStalls` is the expected
+failure. Its gaps last 0.4 ms, because a simulated replica needs no CPU time.

@@ -1,5 +1,7 @@
 # `diagnose` named healthy paths as broken in an overload
 
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md). What follows is the earlier state.
+
 **Found by:** An independent tester, a model.
 
 **How it showed:** While overloaded links dropped frames as `no_bandwidth`, a second finding named healthy senders and

@@ -1,4 +1,4 @@
-# A receiver could miss its share when all receivers' links are overloaded
+# A receiver can miss its share when all receivers' links are overloaded (partly open)
 
 **Found by.** CI, in the test of [the goodput](receiver-overload-goodput.md), which had passed this check before.
 
@@ -14,5 +14,5 @@ of those 10 s, which is within the bound of so short a run.
 **Failed attempts.** The bound had no effect until it also applied to the choice of the shortest queue.
 
 **Tests.** `ReceiverLinkOverloadTest.AReceiverWhoseRateIsOverestimatedKeepsItsShare`. In 1 of 120 later runs, three at a time on
-four busy cores, a receiver saved 8 frames for a share of 21.7. So `test_overloaded_receiver_links_keep_their_balance` stays an
-expected failure that is not strict.
+four busy cores, a receiver saved 8 frames for a share of 21.7. With four clusters on those cores, 2 of 20 runs missed a share.
+`KnownIssueOverloadedReceiverLinksAreUnbalanced` is the expected failure: with frames of 0.6 s on the wire, three simulated seeds had 2, 13 and 12 unbalanced receivers of 20.

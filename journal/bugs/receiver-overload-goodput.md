@@ -34,6 +34,5 @@ raised improved two simulated shapes and worsened two.
 are compared for each frame, and attempts can queue for 0.85 s instead of 0.43 s.
 
 **Tests.** `GrantSchedulerTest.APieceIsNotOverdueWhileItsConnectionDeliversAnEarlierOne`,
-`StalePeakRateTest.WindowHasTwoAttemptsPerLink`, `test_receiver_links_that_become_slow_keep_their_goodput`,
-`LeaderTest.UnderOverloadAnIdleLinkTakesItsTurnEarly` and `test_overloaded_receiver_links_are_used_and_named`. Its later
-limit, and `test_overloaded_receiver_links_keep_their_goodput`, are expected failures.
+`StalePeakRateTest.WindowHasTwoAttemptsPerLink` and `LeaderTest.UnderOverloadAnIdleLinkTakesItsTurnEarly`.
+`test_overloaded_receiver_links_keep_their_goodput` is a strict expected failure: 20 runs on busy CPUs dropped 500 to 836 frames, where 308 are allowed.

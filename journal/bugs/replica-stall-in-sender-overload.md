@@ -1,6 +1,6 @@
 # A stall of the replicas early in a sender overload lowers the goodput, and the drops name receivers
 
-**Partly open.** It is a regression: release 0.2.0 did not show it.
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md). The tests below pass. What follows is the earlier state. It was a regression: release 0.2.0 did not show it.
 
 **Found by:** an independent tester, a model.
 

@@ -1,5 +1,7 @@
 # An overloaded uplink of most senders named the healthy senders too
 
+**Closed in 0.4.0:** see [drop attribution](../drop-attribution.md). What follows is the earlier state.
+
 **Found by:** An independent tester, a model.
 
 **How it showed:** Five of eight senders shared 12 Mbit/s and needed 42, in a farm of six receivers. In 10 of 10 runs, 6 to 83% of the

@@ -1,4 +1,4 @@
-# Slow links of most receivers drop frames that the others could take
+# Slow links of most receivers drop frames that the others could take (partly open)
 
 **Found by.** An independent tester, a model.
 
@@ -10,4 +10,6 @@ Before the work on speed, 6 of 8 runs dropped 8 to 68%. The control run passes.
 
 **Fix.** See [path-isolation.md](../path-isolation.md).
 
-**Tests.** `ASlowUplinkOfSomeReceiversDelaysNoOtherPiece`, `ReceiversThatKeepFailingGetFewAttempts`.
+**Open.** Each slow receiver must lose one frame before it is known, which [costs about 7%](../path-isolation.md#measurements) of a run of 12 s on saturated CPUs.
+
+**Tests.** `ASlowUplinkOfSomeReceiversDelaysNoOtherPiece`, `ReceiversThatKeepFailingGetFewAttempts`. `KnownIssueFramesAreDroppedIfMostLinksSlowDownOnSaturatedCpus` is an expected failure.

@@ -1,4 +1,4 @@
-# Drops named stalled hosts as unreachable, or for their links
+# Drops named stalled hosts as unreachable, or for their links (partly open)
 
 **Found by:** Runs on 33 virtual machines, and an independent tester, a model, that stalled groups of nodes.
 
@@ -19,3 +19,5 @@ which were not traced. A first long stall that lasts at the drop is a silence, b
 
 **Tests:** `DropCauseTest`, `DropAttributionTest.AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable` and its neighbours,
 `QueueMonitorTest.EchoesThatWaitForAStalledProcessAreNoQueueOnItsLink`, `test_measured_cpu_wait_justifies_a_name_but_no_drop`.
+`KnownIssueAPieceWhoseReportAFullLinkLosesIsMissingWithoutACause` and `KnownIssueDropsHaveAWrongNameOrCauseIfAllHostsStall` are expected failures. In the shape of the
+second, about one seed in ten has such drops, and none of 18 similar ones in which the replicas did not stall.

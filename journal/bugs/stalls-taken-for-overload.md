@@ -6,7 +6,7 @@
 
 **Cause.** The window took the stalls for a queue, and its own expiries confirmed that.
 
-**Fix.** See [the design](../overload-evidence.md). No frame is shed any more. A few can still expire after several retries, which is open.
+**Fix.** See [the design](../overload-evidence.md). No frame is shed any more. A few can still expire after several retries, which is open: `KnownIssueFramesAreDroppedOrLateIfAllHostsStall`.
 
 **Tests.** `tests/unit/scheduler/assignment/overload_evidence_test.cpp`, `AnExpiryBesideSavesBeginsNoOverload`,
 `NoFrameIsAssignedEarlyJustAfterMostSendersWereSilent`.

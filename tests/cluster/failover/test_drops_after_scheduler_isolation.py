@@ -1,12 +1,10 @@
 """All schedulers are isolated for slightly longer than the frame deadline allows."""
 
-import pytest
 from cluster_harness import RECEIVERS, load_run_output, make_event, run_launcher, write_scenario
-from known_issues import KnownIssueError
 
 
-@pytest.mark.xfail(raises=KnownIssueError, reason="a race: drops continue after the election")
-def test_isolation_of_all_schedulers_causes_no_avoidable_drop(tmp_path):
+# KnownIssueConnectionsResumeLateAfterAnIsolationOfAllReplicas shows the `failover` violations.
+def test_isolation_of_all_schedulers_keeps_the_other_promises(tmp_path):
     scenario_file = write_scenario(
         tmp_path,
         make_event(1, "isolate", "schedulers", 1.9),
@@ -19,5 +17,3 @@ def test_isolation_of_all_schedulers_causes_no_avoidable_drop(tmp_path):
     # The backlog can also unbalance the receivers.
     violations = {name for name, count in report["violations"].items() if count}
     assert violations <= {"failover", "balance"}, result.stdout
-    if "failover" in violations:
-        raise KnownIssueError(f"avoidable_drop_count={report['avoidable_drop_count']}")

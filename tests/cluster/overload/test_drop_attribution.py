@@ -1,8 +1,6 @@
 """The drops of an overload name the nodes whose link is the limit, and no other."""
 
-import pytest
 from cluster_harness import load_run_output, make_event, run_launcher, write_scenario
-from known_issues import KnownIssueError
 
 RECEIVERS = {"count": 60, "processing_time_s": 0.2}
 
@@ -23,12 +21,6 @@ def collect_named_nodes(directory, *events, max_undetermined_ratio=0.05, **keys)
         if drop.get("attribution") == "link"
         for name in filter(None, [*drop["senders"], drop["receiver"]])
     }
-
-
-def check_undetermined_ratio(directory):
-    counts = load_run_output(directory / "out").report["drop_attribution"]
-    if counts["undetermined"] >= 0.05 * counts["correct"]:
-        raise KnownIssueError(counts)
 
 
 def test_senders_whose_own_links_are_all_overloaded_are_named(tmp_path):
@@ -70,7 +62,7 @@ def test_undeclared_receiver_links_are_named_although_most_pieces_are_tiny(tmp_p
     assert {name.partition("-")[0] for name in names} == {"receiver"}
 
 
-@pytest.mark.xfail(raises=KnownIssueError, reason="a race: drops precede the first statement")
+# KnownIssueQueuesBeforeAllReceiversAreStatedAfterTheFirstDrops shows the undetermined drops.
 def test_limit_on_the_data_network_alone_names_its_receivers(tmp_path):
     names = collect_named_nodes(
         tmp_path,
@@ -80,7 +72,6 @@ def test_limit_on_the_data_network_alone_names_its_receivers(tmp_path):
         max_undetermined_ratio=2,
     )
     assert {name.partition("-")[0] for name in names} == {"receiver"}
-    check_undetermined_ratio(tmp_path)
 
 
 def test_declared_receiver_links_are_named_although_pacing_leaves_no_queue(tmp_path):

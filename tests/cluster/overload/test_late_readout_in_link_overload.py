@@ -31,7 +31,7 @@ def test_drops_with_a_late_readout_name_no_healthy_node(output):
 
 
 # See journal/bugs/late-readout-lowers-goodput.md.
-@pytest.mark.xfail(raises=KnownIssueError, reason="a race: late frames are shed too often")
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="late frames are shed too often")
 def test_overloaded_link_keeps_its_goodput_with_a_late_readout(output):
     frame_ids = range(300, 700)
     saves = output.select_records("frame_saved")

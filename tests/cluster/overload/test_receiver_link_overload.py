@@ -9,15 +9,7 @@ from cluster_harness import (
     run_launcher,
     write_scenario,
 )
-
-
-class BrokenPromiseError(Exception):
-    """The only failure that these tests expect."""
-
-
-def mark_open_bug(reason):
-    """Each is a race, so it is not strict."""
-    return pytest.mark.xfail(raises=BrokenPromiseError, reason=reason)
+from known_issues import KnownIssueError
 
 
 @pytest.fixture(scope="module")
@@ -35,11 +27,7 @@ def output(tmp_path_factory):
     return load_run_output(directory / "out")
 
 
-def check_promise(output, promise):
-    if output.report["violations"][promise] > 0:
-        raise BrokenPromiseError(output.report["first_violations"])
-
-
+# KnownIssueOverloadedReceiverLinksAreUnbalanced shows the balance, which fails here only at random.
 def test_overloaded_receiver_links_keep_the_other_promises(output):
     assert output.list_exits() == []
     promises = {name for name, count in output.report["violations"].items() if count > 0}
@@ -47,17 +35,14 @@ def test_overloaded_receiver_links_keep_the_other_promises(output):
     assert output.report["errors"] == []
 
 
-@mark_open_bug("too few frames are saved")
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="too few frames are saved")
 def test_overloaded_receiver_links_keep_their_goodput(output):
-    check_promise(output, "goodput")
+    (overload,) = output.report["overloads"]
+    if overload["drop_count"] > overload["max_drop_count"]:
+        raise KnownIssueError(overload)
 
 
 def test_overloaded_receiver_links_name_no_healthy_node(output):
     counts = output.report["drop_attribution"]
     assert counts["wrong"] == 0, output.report["first_violations"]
     assert counts["undetermined"] < 0.05 * counts["correct"]
-
-
-@mark_open_bug("in about 1% of the runs, a receiver misses its share")
-def test_overloaded_receiver_links_keep_their_balance(output):
-    check_promise(output, "balance")

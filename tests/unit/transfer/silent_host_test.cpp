@@ -1,4 +1,5 @@
 // How a receiver dials the senders of a host that does not answer.
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 
 #include "net/counters.h"
@@ -77,22 +78,38 @@ TEST_F(TransferTest, DialsFewSendersOfASlowHostAtOnce) {
   wait_until([&] { return connected_senders_.size() == kSenderCount; });
 }
 
-TEST_F(TransferTest, AttemptDialsItsSendersWhileFrozenOnesOfTheirHostFillTheDialWindow) {
-  add_senders(kSenderCount);
-  const std::size_t running_index = (to_integer(kReceiverId) + kSenderCount - 1) % kSenderCount;
-  std::vector<FileDescriptor> listeners;
-  for (std::size_t index = 0; index < kSenderCount; ++index) {
-    if (index == running_index) continue;
-    senders_[index]->transport.reset();
-    listeners.push_back(create_listening_socket(
-        parse_numeric_address({"127.0.0.1", senders_[index]->port}).value(), tune_control_socket));
+// Only the sender that the receiver dials last runs.
+class FrozenSendersTest : public TransferTest {
+ protected:
+  FrozenSendersTest() {
+    add_senders(kSenderCount);
+    const std::size_t running_index = (to_integer(kReceiverId) + kSenderCount - 1) % kSenderCount;
+    for (std::size_t index = 0; index < kSenderCount; ++index) {
+      if (index == running_index) continue;
+      senders_[index]->transport.reset();
+      listeners_.push_back(create_listening_socket(
+          parse_numeric_address({"127.0.0.1", senders_[index]->port}).value(),
+          tune_control_socket));
+    }
   }
+
+  std::vector<FileDescriptor> listeners_;
+};
+
+TEST_F(FrozenSendersTest, AttemptDialsItsSendersWhileFrozenOnesOfTheirHostFillTheDialWindow) {
   const auto& failure_count = get_network_counters().failed_dial_count;
   const std::uint64_t initial_count = failure_count;
   create_receiver();
   begin_frame(create_frame(std::vector<std::uint64_t>(kSenderCount, 100)));
   wait_until([&] { return !connected_senders_.empty() || failure_count > initial_count; });
   EXPECT_EQ(failure_count, initial_count);
+}
+
+// An expected failure: the running sender's dial waits for three handshake timeouts of 5 s.
+TEST_F(FrozenSendersTest, KnownIssueReceiverWithoutAFrameDialsARunningSenderLate) {
+  create_receiver();
+  run_loop_for(300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(connected_senders_.size(), 1), "connected_senders_");
 }
 
 class IdleSilentHostTest : public TransferTest, public testing::WithParamInterface<std::size_t> {};

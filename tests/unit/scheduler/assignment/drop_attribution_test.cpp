@@ -1,4 +1,6 @@
 // A drop has the reason that took the frame's time, and names a node only on evidence against it.
+#include <gtest/gtest-spi.h>
+
 #include "leader_fixture.h"
 #include "protocol/stall_meter.h"
 
@@ -215,6 +217,23 @@ TEST_F(DropAttributionTest, ASenderWhoseFullLinkLosesItsStatusesIsNotUnreachable
   advance_by(1500ms);
   ASSERT_EQ(list_commands<DropFrames>().size(), 1);
   EXPECT_EQ(list_commands<DropFrames>().front().attribution, Attribution::kLink);
+}
+
+// An expected failure: the lost statuses are those that report the piece.
+TEST_F(DropAttributionTest, KnownIssueAPieceWhoseReportAFullLinkLosesIsMissingWithoutACause) {
+  QueueReport queues = kOverloadedLink;
+  queues.has_data_contact = true;
+  state_sender_queues({{SenderId{2}, queues}});
+  start_leader({1});
+  advance_by(300ms);
+  publish_frame(0, 2);
+  advance_by(300ms);
+  up_sender_count_ = 2;
+  advance_by(1500ms);
+  const std::vector<DropFrames> drops = list_commands<DropFrames>();
+  ASSERT_THAT(drops, ElementsAre(Field(&DropFrames::senders, ElementsAre(SenderId{2}))));
+  EXPECT_EQ(drops[0].reason, Outcome::kMissingPiece);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drops[0].attribution, Attribution::kLink), "attribution");
 }
 
 TEST_F(DropAttributionTest, AMissingPieceHasTheCauseThatItsSenderDeclares) {

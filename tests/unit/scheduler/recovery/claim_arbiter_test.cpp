@@ -2,6 +2,7 @@
 #include "scheduler/copies/claim_arbiter.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "forked_log.h"
 #include "scheduler/state/claim_rules.h"
@@ -314,8 +315,29 @@ TEST_F(ClaimArbiterTest, AdoptionWaitsForTheOutcomeOfAFrameInTransfer) {
   const CopyClaim claim = save_lost_frame();
   EXPECT_EQ(claim_copy(claim), std::nullopt);
   EXPECT_FALSE(is_listed(claim));
+  EXPECT_EQ(count_events<AttemptRevoked>(), 0);
+  EXPECT_EQ(kept_.find_outcome(0), std::nullopt);
   ASSERT_TRUE(kept_.commit_command(DropFrames{kRunId, {0, 0}, Outcome::kTransferTimeout}));
   expect_listing(claim);
+  EXPECT_EQ(kept_.find_outcome(0), Outcome::kTransferTimeout);
+  EXPECT_TRUE(kept_.state.frames.at(kKey).copies.is_late);
+  EXPECT_THAT(kept_.state.get_receiver(kOwnerId).frames, testing::IsEmpty());
+}
+
+TEST_F(ClaimArbiterTest, AdoptionWaitsForAFrameInTransferToTheClaimantWhichHasOtherBytes) {
+  const ReceiverRecord& claimant = kept_.state.get_receiver(kClaimantId);
+  ASSERT_TRUE(
+      kept_.commit_command(AssignFrame{kKey, kClaimantId, claimant.incarnation,
+                                       claimant.assignment_count + 1, UINT64_MAX, 128, 100}));
+  const CopyClaim claim = save_lost_frame();
+  EXPECT_EQ(claim_copy(claim), std::nullopt);
+  EXPECT_EQ(count_events<AttemptRevoked>(), 0);
+  EXPECT_EQ(kept_.find_outcome(0), std::nullopt);
+  ASSERT_TRUE(kept_.commit_command(SaveFrame{.key = kKey,
+                                             .attempt = kept_.state.frames.at(kKey).attempt,
+                                             .frame_digest = FrameDigest{1}}));
+  EXPECT_EQ(claim_copy(claim), CopyAction::kQuarantine);
+  EXPECT_FALSE(is_listed(claim));
 }
 
 TEST_F(ClaimArbiterTest, FrameThatIsAdoptedFromABackupCanBeDelivered) {
@@ -378,6 +400,16 @@ TEST_F(ClaimArbiterTest, FileOfVersion2StaysUnlessTheLogHasItsDigest) {
   EXPECT_EQ(kept_.find_outcome(0), std::nullopt);
   kept_.restore_decisions({lost_.summary});
   expect_listing(claim);
+}
+
+// An expected failure: such a file does not name its run, so nothing shows that it is of this log.
+TEST_F(ClaimArbiterTest, KnownIssueFileOfVersion2IsNotDeliveredIfItsSaveIsLost) {
+  CopyClaim claim = make_backup_claim(save_lost_frame());
+  claim.run_uid.reset();
+  claim.is_run_journaled = false;
+  kept_.stop_run(1);
+  EXPECT_EQ(claim_copy(claim), CopyAction::kLeave);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed(claim)), "is_listed");
 }
 
 TEST_F(ClaimArbiterTest, ClaimedSlotDisplacesTheListedFramesThatTheReceiverLacks) {
