@@ -23,8 +23,17 @@ class SilentListener {
     EXPECT_EQ(connect(queued_.get(), pointer, sizeof address), 0);
   }
 
+  // From the first call on, this is a frozen sender. Returns true once a dial awaits its answer.
+  bool has_waiting_handshake() {
+    FileDescriptor connection(accept(listener_.get(), nullptr, nullptr));
+    if (connection.is_open()) accepted_ = std::move(connection);
+    char byte = 0;
+    return recv(accepted_.get(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 1;
+  }
+
  private:
-  FileDescriptor listener_{socket(AF_INET, SOCK_STREAM, 0)};
+  FileDescriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)};
+  FileDescriptor accepted_;
   FileDescriptor queued_{socket(AF_INET, SOCK_STREAM, 0)};
 };
 
@@ -108,6 +117,31 @@ TEST_F(FrozenSendersTest, AttemptDialsItsSendersWhileFrozenOnesOfTheirHostFillTh
 // An expected failure: the running sender's dial waits for three handshake timeouts of 5 s.
 TEST_F(FrozenSendersTest, KnownIssueReceiverWithoutAFrameDialsARunningSenderLate) {
   create_receiver();
+  run_loop_for(300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(connected_senders_.size(), 1), "connected_senders_");
+}
+
+// An expected failure: after a timeout, its dial waits for the frozen sender's handshake timeout.
+TEST_F(TransferTest, KnownIssueAttemptDialsNoSenderBehindAFrozenOneAfterACutOfTheirHost) {
+  add_senders(2);
+  std::array<std::optional<SilentListener>, 2> listeners;
+  for (std::size_t index = 0; index < listeners.size(); ++index) {
+    senders_[index]->transport.reset();
+    listeners.at(index).emplace(senders_[index]->port);
+  }
+  const auto& failure_count = get_network_counters().failed_dial_count;
+  const std::uint64_t initial_count = failure_count;
+  create_receiver();
+  wait_until([&] { return failure_count >= initial_count + 2; });
+
+  std::size_t running_index = 0;
+  wait_until([&] {
+    running_index = 1 - running_index;
+    return listeners.at(1 - running_index).value().has_waiting_handshake();
+  });
+  listeners.at(running_index).reset();
+  start_sender(running_index);
+  begin_frame(create_frame({100, 100}));
   run_loop_for(300ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(connected_senders_.size(), 1), "connected_senders_");
 }
