@@ -8,8 +8,8 @@ without a mark.
 **Cause:** The mark was fixed when the offer was made, and an offer outlives the view that justifies it.
 
 **Fix:** The frame buffer has a time from which every acquired frame is marked. The receiver keeps it 3 s ahead while it runs.
-After a closed connection has left it without a majority of the replicas, the time stays 1 s ahead of that moment until a newer view arrives, or any view with
-a majority connected. At first one connection sufficed, which missed a receiver that was cut off together with a follower. The worker compares it with the clock, so a paused receiver's frames are
+After a closed connection has left it without a majority of the replicas, the time stays 1 s ahead of that moment until a view arrives with
+a majority connected; [a minority's view](minority-view-renews-validity.md) grants one lease. At first one connection sufficed, which missed a receiver that was cut off together with a follower. The worker compares it with the clock, so a paused receiver's frames are
 marked too. A forced recovery waits 3 s for an absent receiver, and an operator has stopped the replicas before that.
 
 | Rejected | Why |

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
@@ -18,16 +19,33 @@ class ViewValidity {
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
     if (is_connected) {
       connected_replicas_.insert(replica);
-    } else if (connected_replicas_.erase(replica) > 0 && !reaches_quorum()) {
-      is_view_awaited_ = true;
+    } else if (connected_replicas_.erase(replica) == 0) {
+      return;
+    }
+    awaited_reply_count_ =
+        std::min(awaited_reply_count_ + is_connected, connected_replicas_.size());
+    if (!is_connected && !reaches_quorum()) state_ = State::kQuorumLost;
+  }
+  // A minority may be cut off with this receiver, so it proves only the commit that it has just
+  // applied. The reply to a subscription may be of any age.
+  void record_view(bool is_newer) {
+    const bool is_reply = awaited_reply_count_ > 0;
+    awaited_reply_count_ -= is_reply;
+    if (reaches_quorum()) {
+      state_ = State::kRenewing;
+    } else if (is_reply && state_ == State::kRenewing) {  // It has never reached a quorum.
+      state_ = State::kQuorumLost;
+    } else if (is_newer && !is_reply && state_ != State::kRenewing) {
+      state_ = State::kCommitSeen;
     }
   }
-  // A minority may be cut off with this receiver, unless it still commits.
-  void record_view(bool is_newer) { is_view_awaited_ &= !is_newer && !reaches_quorum(); }
 
   // Returns the end of the validity if it has changed. Call at least once per heartbeat period.
   std::optional<TimePoint> advance_time(TimePoint now) {
-    if (is_view_awaited_) {
+    const State state = state_;
+    if (state != State::kRenewing) state_ = State::kExpiring;
+    if (state == State::kExpiring) return std::nullopt;
+    if (state == State::kQuorumLost) {
       if (end_time_ <= now + kReceiverHeartbeatPeriod) return std::nullopt;
       return end_time_ = now + kReceiverHeartbeatPeriod;  // A reconnection takes less.
     }
@@ -36,13 +54,17 @@ class ViewValidity {
   }
 
  private:
+  // advance_time turns the second and the third into kExpiring.
+  enum class State : std::uint8_t { kRenewing, kQuorumLost, kCommitSeen, kExpiring };
+
   static constexpr Duration kLeaseDuration = 3 * kReceiverHeartbeatPeriod;
 
   bool reaches_quorum() const { return connected_replicas_.size() >= quorum_size_; }
 
   const std::size_t quorum_size_;
   std::set<ReplicaIndex> connected_replicas_;
-  bool is_view_awaited_ = false;  // Since the loss of the connections to a quorum.
+  std::size_t awaited_reply_count_ = 0;  // Subscriptions that no view has answered.
+  State state_ = State::kRenewing;
   TimePoint end_time_ = kLongAgo;
 };
 
