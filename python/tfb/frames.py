@@ -14,7 +14,8 @@ import struct
 import sys
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from types import FrameType
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from tfb._native import ByteArray, PathArgument, check_status, library
 
 _PIECE_FORMAT = struct.Struct("=4Q")  # tfb_piece
 _PIECE_ALIGNMENT_BYTES = 64
+_FIELD_NAMES = ("run_id", "frame_id", "pieces", "is_possible_redelivery")
 
 
 def _copy_aligned(memory: ByteArray) -> ByteArray:
@@ -59,6 +61,17 @@ def _get_caller_location() -> tuple[object, int] | None:
     """Returns the code and the line that have called the calling function. None for native code."""
     caller = sys._getframe(1).f_back
     return (caller.f_code, caller.f_lineno) if caller else None
+
+
+def _find_external_caller() -> FrameType | None:
+    """Returns the innermost stack frame outside this module. None for native code."""
+    caller = sys._getframe().f_back
+    while caller is not None and caller.f_globals is globals():
+        caller = caller.f_back
+    return caller
+
+
+_GET_INSTRUCTION = operator.attrgetter("f_code", "f_lasti")
 
 
 class _ExitCall(functools.partial[None]):
@@ -107,6 +120,9 @@ class AcquiredFrame(Frame):
     copy what must outlive that. A with block releases the frame, or abandons it on an exception.
     """
 
+    __del__ = property(operator.attrgetter("_finalize"))  # It runs no Python code.
+    _finalize: Callable[[], object] = int
+
     def __init__(self, lease: _native.Lease) -> None:
         self._lease: _native.Lease | None = lease
         self._exit_call: Any = None  # A weak proxy of the latest _ExitCall.
@@ -114,6 +130,30 @@ class AcquiredFrame(Frame):
         super().__init__(address, lease)
         is_marked = _native.Frame.from_address(address).is_possible_redelivery
         self.is_possible_redelivery = bool(is_marked)
+        self._fields = {name: vars(self).pop(name) for name in _FIELD_NAMES}
+
+    def _defer_return(self, leases: list[_native.Lease], caller: FrameType | None) -> Steps:
+        """The steps let a signal handler's exception after the acquiring call keep the lease.
+
+        It goes to `leases` if this frame is destroyed unread while `caller` is still at that call.
+        """
+        if caller is None or self._lease is None:
+            return iter(())
+        instructions = map(_GET_INSTRUCTION, defer_call(sys._getframe))
+        is_at_call = map(operator.eq, instructions, [_GET_INSTRUCTION(caller)])
+        steps = map(leases.append, itertools.compress([self._lease], is_at_call))
+        return defer_call(setattr, self, "_finalize", functools.partial(list, steps))
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name):
+            """Runs only at the first access of a field."""
+            if name not in _FIELD_NAMES:
+                raise AttributeError(f"'AcquiredFrame' object has no attribute '{name}'")
+            self._finalize = int
+            for field_name, value in self._fields.items():
+                vars(self).setdefault(field_name, value)
+            return self._fields[name]
 
     def get_sender_names(self) -> dict[int, str]:
         """Maps each sender id of pieces to its name. Raises ValueError unless the frame is held."""
@@ -150,6 +190,7 @@ class AcquiredFrame(Frame):
         check_status(status or 0)
 
     def _enter_block(self) -> AcquiredFrame:
+        self._finalize = int
         if self._lease is not None and self._exit_call is not None:
             with contextlib.suppress(ReferenceError):  # The caller is not a with statement.
                 # A debugger also looks up __exit__, and drops it at any time.
@@ -186,9 +227,12 @@ class FrameConsumer(_native.BufferClient):
         # It keeps the frame of an interrupted acquire_frame for the next call.
         self._next_lease: _native.Lease | None = None
         self._ended_run_id = ctypes.c_uint64(_NO_RUN_ID)  # The same for acquire_event.
+        self._returned_leases: list[_native.Lease] = []  # See AcquiredFrame._defer_return.
 
     def close(self) -> None:
         self._next_lease = None
+        self._returned_leases.clear()
+        self._returned_leases = []  # A frame that returns later must not keep the buffer open.
         super().close()
 
     def get_region(self) -> ByteArray:
@@ -230,6 +274,8 @@ class FrameConsumer(_native.BufferClient):
         def acquire(output: object) -> int:
             return int(library.tfb_acquire_event(self._handle, 0, output, ctypes.byref(run_id)))
 
+        if returned := self._prepare_returned_frame():  # It may be of the ended run.
+            return returned
         if run_id.value == _NO_RUN_ID:
             frame, handover = self._acquire(acquire, timeout_s)
             if run_id.value == _NO_RUN_ID:
@@ -239,6 +285,8 @@ class FrameConsumer(_native.BufferClient):
     def _acquire(
         self, call: Callable[[object], int], timeout_s: float | None
     ) -> tuple[AcquiredFrame | None, Steps]:
+        if returned := self._prepare_returned_frame():
+            return returned
         if self._next_lease is None:
             self._next_lease = _native.Lease(self._handle, library.tfb_abandon_frame)
         pointer = self._next_lease.pointer
@@ -257,7 +305,23 @@ class FrameConsumer(_native.BufferClient):
             _native.wait_for_success(wait_and_acquire, timeout_s)
         if not pointer:
             return None, iter(())
-        return AcquiredFrame(self._next_lease), defer_call(setattr, self, "_next_lease", None)
+        return self._prepare_handover(
+            self._next_lease, defer_call(setattr, self, "_next_lease", None)
+        )
+
+    def _prepare_returned_frame(self) -> tuple[AcquiredFrame, Steps] | None:
+        leases = self._returned_leases
+        while leases and not leases[-1].pointer:  # The garbage collector has ended it.
+            leases.pop()
+        return self._prepare_handover(leases[-1], defer_call(leases.pop)) if leases else None
+
+    def _prepare_handover(
+        self, lease: _native.Lease, removal: Steps
+    ) -> tuple[AcquiredFrame, Steps]:
+        frame = AcquiredFrame(lease)
+        return frame, itertools.chain(
+            removal, frame._defer_return(self._returned_leases, _find_external_caller())
+        )
 
     def get_event_descriptor(self) -> int:
         descriptor = int(library.tfb_get_consumer_descriptor(self._handle))

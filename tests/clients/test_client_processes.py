@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 from functools import partial
-from operator import methodcaller
+from operator import attrgetter, methodcaller
 from pathlib import Path
 
 import pytest
@@ -206,6 +206,67 @@ def test_interrupted_iterator_continues_with_the_same_frame(directory, start_rep
         is_complete, result = call_with_interruption(lambda: next(frames), point_index)
         with result if is_complete else next(frames) as frame:
             assert frame.frame_id == 100 + point_index % 2
+
+
+@pytest.mark.parametrize("call", ["next(frames)", "consumer.acquire_frame()"])
+def test_signal_before_the_assignment_of_a_frame_causes_no_redelivery(
+    directory, start_replay, call
+):
+    is_armed = False
+
+    def raise_once(*_arguments):
+        nonlocal is_armed
+        if is_armed:
+            is_armed = False
+            raise SignalError
+
+    start_replay("--frame-count", 100_000)
+    consumer = tfb.FrameConsumer(directory)
+    frames = iter(consumer)
+    previous_handler = signal.signal(signal.SIGALRM, raise_once)
+    try:
+        for index in range(10_000):
+            frame = None
+            signal.setitimer(signal.ITIMER_REAL, (1 + index % 100) * 1e-6)
+            while frame is None:
+                with contextlib.suppress(SignalError):
+                    is_armed = True
+                    frame = next(frames) if call == "next(frames)" else consumer.acquire_frame()
+                    is_armed = False
+            assert frame.frame_id == 100 + index % 2
+            frame.release_frame()
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous_handler)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a RunEnd is a plain value")
+def test_signal_before_the_assignment_of_a_run_end_does_not_lose_it(directory, start_replay):
+    def raise_after_next(_frame, event, function):
+        if event == "c_return" and function is next:
+            raise SignalError
+
+    start_replay("--frame-count", 1)
+    consumer = tfb.FrameConsumer(directory)
+    events = consumer.iterate_events()
+    with next(events) as frame:
+        run_id = frame.run_id
+    sys.setprofile(raise_after_next)  # The exception removes it.
+    with pytest.raises(SignalError):
+        next(events)
+    if consumer.acquire_event(0) != tfb.RunEnd(run_id):
+        raise KnownIssueError("the RunEnd is lost")
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_frame_that_the_worker_drops_is_abandoned(directory, start_replay, is_read):
+    start_replay("--frame-count", 1)
+    frames = iter(tfb.FrameConsumer(directory))
+    if is_read:  # Native code then drops it during the caller's instruction.
+        assert next(map(attrgetter("frame_id"), frames)) == 100
+    else:
+        next(frames)
+    assert tfb.FrameConsumer(directory).acquire_frame(TIMEOUT_S).frame_id == 100
 
 
 def test_iterator_does_not_hold_a_frame_that_the_worker_has_dropped(directory, start_replay):

@@ -138,7 +138,7 @@ def test_frames_that_one_process_always_loses_together_fail_only_on_a_second_rec
         check_failed_frame(operator_cluster, workers, frame_id)
 
 
-def test_interruption_after_the_builtin_next_causes_a_marked_redelivery(operator_cluster):
+def test_interruption_after_the_builtin_next_causes_no_redelivery(operator_cluster):
     def raise_after_next(_frame, event, function):
         if event == "c_return" and function is next:
             raise InterruptedError
@@ -150,4 +150,4 @@ def test_interruption_after_the_builtin_next_causes_a_marked_redelivery(operator
         next(frames)
 
     with next(frames) as frame:
-        assert frame.is_possible_redelivery
+        assert not frame.is_possible_redelivery
