@@ -28,9 +28,13 @@ A sender that must stop moves the pieces although the readout has the file open.
 then saw no active run, never published, and so never got its error: every later frame was dropped. The move now keeps the header's page and the
 producer's, and neither `poll_event` nor the producer's destructor reads the freed tables.
 
-**Still open.** A readout that writes to its region can get SIGBUS on the full file system. With less than those 128 KiB free, the move keeps nothing, and the
-readout gets SIGBUS at its next poll. Keeping them even then was rejected: the next sender could not reserve its buffer until the readout closes
-the file, which an idle one never does.
+With less than those 128 KiB free, the move keeps nothing, because the next sender could not reserve its buffer until the readout closes the file.
+The readout then got SIGBUS at its next poll. Once the producer's thread has found the deletion, the library therefore reads the header with `pread`,
+which allocates no page, and publishing fails before it writes. That takes 0.1 s, and the sender waits 3 s before it moves the pieces.
+
+**Still open.** A readout that writes to its region can get SIGBUS, and so can one that was paused for those 3 s. The pieces need the very pages that
+it has mapped, and it can write to them without a call. So a sender that must stop can only lose the pieces, or take the pages. A SIGBUS handler in
+the library was rejected: it would replace the program's own.
 
 **Tests.** `test_deleted_buffer_with_a_full_ring_is_restored_on_a_full_file_system` and
-`test_polling_readout_learns_that_a_stop_has_moved_its_deleted_buffer`.
+the two `test_polling_readout_*` beside it. `test_writing_readout_survives_the_move_of_its_buffer_on_a_full_file_system` is expected to fail.

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <thread>
 
+#include "base/cancellation_guard.h"
 #include "client/deletion_watcher.h"
 #include "client/descriptor_table.h"
 #include "client/loan_allocator.h"
@@ -64,6 +67,32 @@ void check_segments(const PieceLayout& layout, std::span<const Segment> segments
   }
 }
 
+RunAnnouncement read_announcement(const SenderState& sender) {
+  while (true) {
+    const std::uint64_t version = sender.run_version.load();
+    const SharedRun& shared = sender.runs[version % 2];
+    RunAnnouncement run{.run_id = shared.run_id.load(),
+                        .first_frame_id = shared.first_frame_id.load(),
+                        .is_active = shared.is_active.load() != 0};
+    if (shared.has_end_frame_id.load() != 0) run.end_frame_id = shared.end_frame_id.load();
+    const bool is_intact =
+        sender.run_checksums[version % 2].load() == shared.get_expected_checksum(version);
+    if (sender.run_version.load() == version) return is_intact ? run : RunAnnouncement{};
+  }
+}
+
+// Of the buffer that now has `path`. It is empty if there is none.
+RunAnnouncement read_successor_announcement(const std::filesystem::path& path) {
+  const CancellationGuard guard;
+  try {
+    const MappedFile file(path, O_RDONLY, PROT_READ);
+    check_buffer_format(file, kPieceBufferFormat);
+    return read_announcement(*PieceLayout(file).sender);
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
 // While it exists, a sender that replaces the buffer waits before it reads the descriptors. So a
 // change is either carried over to the new buffer, or follows is_being_replaced and is not made.
 class UpdateGuard {
@@ -119,23 +148,43 @@ class PieceProducer::Implementation {
                                    std::optional<std::uint64_t> checksum = std::nullopt) {
     check_frame_id("frame_id", id.frame_id);
     owner.check_is_current("publish");
+    if (watcher.has_found_deletion()) check_files();  // The guard's page may have been freed.
     const UpdateGuard guard(*layout.producer);
     check_files_if_asked();
     layout.producer->last_frame.record_piece({id.run_id, id.frame_id});
     return table.publish_descriptor(id, kind, segments, checksum);
   }
 
+  // A sender may free the pages of a deleted file. On a full file system, their mapping then raises
+  // SIGBUS, whereas pread returns zeros.
+  template <typename Result>
+  Result visit_sender_state(Result (*visit)(const SenderState&)) const {
+    if (!watcher.has_found_deletion()) return visit(*layout.sender);
+    const CancellationGuard guard;
+    SenderState copy;
+    const auto offset = static_cast<off_t>(file.get_offset(layout.sender));
+    const bool is_freed =
+        pread(file.get_descriptor(), &copy, sizeof(copy), offset) != sizeof(copy) ||
+        copy.file_generation.load() == 0;
+    if (is_freed) copy.file_generation.store(SenderState::kReplacementMark);
+    return visit(copy);
+  }
+
+  bool is_being_replaced() const {
+    return visit_sender_state(
+        +[](const SenderState& sender) { return sender.is_being_replaced(); });
+  }
+
   void check_files() const {
     // A sender that has the file open writes it again, and announces that before it closes it.
-    if (file.is_deleted() && !file.is_locked_elsewhere(kSenderLockOffset) &&
-        !layout.sender->is_being_replaced()) {
+    if (file.is_deleted() && !file.is_locked_elsewhere(kSenderLockOffset) && !is_being_replaced()) {
       throw std::runtime_error(fmt::format(
           "{} was deleted or replaced while no sender was running: open it again. Its {} "
           "unreleased pieces are lost, unless the file was moved",
           file.get_path().string(), find_unreleased_pieces(layout).size()));
     }
     check_buffer_is_current(file);
-    if (layout.sender->is_being_replaced()) {
+    if (is_being_replaced()) {
       throw std::runtime_error(
           fmt::format("{} is being deleted or replaced: open it again", file.get_path().string()));
     }
@@ -261,6 +310,7 @@ void PieceProducer::finish_run(std::uint64_t run_id, std::uint64_t last_frame_id
   if (run_id == 0) throw std::invalid_argument("run_id=0 is out of range: expected at least 1");
   check_frame_id("last_frame_id", last_frame_id);
   state.owner.check_is_current("finish_run");
+  if (state.watcher.has_found_deletion()) state.check_files();
   const UpdateGuard guard(*state.layout.producer);
   state.check_files_if_asked();
   state.layout.producer->last_frame.store_declaration({{run_id, last_frame_id}});
@@ -270,8 +320,7 @@ std::optional<PieceEvent> PieceProducer::poll_event() {
   Implementation& state = *implementation_;
   state.owner.check_is_current("poll_event");
   // The sender may have freed the tables of a file that it replaces.
-  if (state.layout.sender->is_being_replaced() || !state.table.has_pending_event())
-    return std::nullopt;
+  if (state.is_being_replaced() || !state.table.has_pending_event()) return std::nullopt;
   const UpdateGuard guard(*state.layout.producer);
   // The next producer gets the remaining events.
   if (state.layout.sender->is_being_replaced()) return std::nullopt;
@@ -291,7 +340,7 @@ bool PieceProducer::prepare_to_wait() {
   Implementation& state = *implementation_;
   state.owner.check_is_current("prepare_to_wait");
   state.notifier.clear_signal();
-  if (state.layout.sender->is_being_replaced()) state.check_files();
+  if (state.is_being_replaced()) state.check_files();
   state.layout.producer->is_waiting.exchange(1);
   const std::uint64_t run_version = state.layout.sender->run_version.load();
   const bool is_run_new = std::exchange(state.noticed_run_version, run_version) != run_version;
@@ -315,18 +364,11 @@ int PieceProducer::get_event_descriptor() const {
 }
 
 RunAnnouncement PieceProducer::get_run() const {
-  const SenderState& sender = *implementation_->layout.sender;
-  while (true) {
-    const std::uint64_t version = sender.run_version.load();
-    const SharedRun& shared = sender.runs[version % 2];
-    RunAnnouncement run{.run_id = shared.run_id.load(),
-                        .first_frame_id = shared.first_frame_id.load(),
-                        .is_active = shared.is_active.load() != 0};
-    if (shared.has_end_frame_id.load() != 0) run.end_frame_id = shared.end_frame_id.load();
-    const bool is_intact =
-        sender.run_checksums[version % 2].load() == shared.get_expected_checksum(version);
-    if (sender.run_version.load() == version) return is_intact ? run : RunAnnouncement{};
-  }
+  const Implementation& state = *implementation_;
+  if (!state.watcher.has_found_deletion()) return read_announcement(*state.layout.sender);
+  // A readout that only polls learns of the deletion when it publishes, so it must see each run.
+  const RunAnnouncement run = read_successor_announcement(state.file.get_path());
+  return run.run_id != 0 ? run : state.visit_sender_state(read_announcement);
 }
 
 bool PieceProducer::is_sender_running() const {

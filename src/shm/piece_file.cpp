@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
@@ -390,8 +391,9 @@ void free_unused_region(const MappedFile& file) noexcept {
         file.is_locked_elsewhere(kSenderLockOffset)) {
       return;
     }
-    const PieceLayout layout(file);
     // A read of a file whose content a sender has moved would allocate its pages again.
+    if (lseek(file.get_descriptor(), 0, SEEK_DATA) != 0) return;
+    const PieceLayout layout(file);
     struct stat status {};
     const bool is_moved = fstat(file.get_descriptor(), &status) == 0 &&
                           static_cast<std::uint64_t>(status.st_blocks) * 512 < layout.region.size();

@@ -24,6 +24,25 @@ from local_cluster import RECEIVERS, SENDERS
 import tfb
 
 
+@pytest.mark.parametrize("is_resized", [False, True], ids=["deleted", "resized"])
+def test_polling_readout_sees_the_run_that_follows_a_replacement(operator_cluster, is_resized):
+    producer = open_producer(operator_cluster, SENDERS[0])
+    if is_resized:
+        operator_cluster.replace_in_cluster_file(
+            "buffer_bytes = 2_000_000", "buffer_bytes = 3_000_000"
+        )
+        operator_cluster.restart_nodes(SENDERS[:1])
+    else:
+        buffer = operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer"
+        buffer.unlink()
+        wait_until(buffer.exists)
+    operator_cluster.run_json("run", "start", "--wait")
+
+    wait_until(lambda: not producer.poll_events() and producer.get_run().is_active)
+    with pytest.raises(tfb.TfbError, match="deleted or replaced"):
+        producer.skip_frame(1, 0)
+
+
 def test_event_loops_learn_of_directories_that_were_deleted_with_their_nodes(operator_cluster):
     producer = open_producer(operator_cluster, SENDERS[0])
     consumer = tfb.FrameConsumer(operator_cluster.get_data_directory(RECEIVERS[0]))

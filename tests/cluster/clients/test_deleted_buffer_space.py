@@ -65,7 +65,7 @@ def deliver_pieces_of_a_deleted_buffer(directory, piece_bytes, is_open, is_full)
 
 
 @run_on_isolated_host
-def stop_sender_beside_a_polling_readout(directory, spare_bytes):
+def stop_sender_beside_a_polling_readout(directory, spare_bytes, writes_region=False):
     cluster = LocalCluster(directory)
     cluster.replace_in_cluster_file("slot_bytes = 4096", "slot_bytes = 2_000_000")
     cluster.replace_in_cluster_file("slot_count = 64", "slot_count = 2")
@@ -88,6 +88,8 @@ def stop_sender_beside_a_polling_readout(directory, spare_bytes):
     faulthandler.disable()  # It would write the expected failure past the capture of stderr.
     assert not producers[0].poll_events()
     assert producers[0].get_run().is_active
+    if writes_region:
+        producers[0].get_region()[:] = 1
     with pytest.raises(tfb.TfbError, match="open it again"):
         producers[0].skip_frame(1, 1)
     producers[0].close()
@@ -99,9 +101,13 @@ def test_polling_readout_learns_that_a_stop_has_moved_its_deleted_buffer(tmp_pat
     stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=160 * 1024)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="poll_events gets SIGBUS")
 def test_polling_readout_survives_the_move_of_its_buffer_on_a_full_file_system(tmp_path):
     stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write gets SIGBUS")
+def test_writing_readout_survives_the_move_of_its_buffer_on_a_full_file_system(tmp_path):
+    stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=0, writes_region=True)
 
 
 # The larger pieces do not fit beside the deleted buffer either.
