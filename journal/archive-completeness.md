@@ -19,4 +19,5 @@ directly followed by a change of the sender list, if an archive also separates i
 
 `INDEX.end` is the start of the first kept run, so it is only a lower bound of the record count. An archive now also has
 `FIRST-END.range`. Its name sorts before the segments, so a copy in name order has it first. For an earlier archive, a run without its
-stop counts as one missing record. Taking a torn last block as evidence was rejected: an intact archive can have one, after a power loss.
+stop, or with a saved frame without its release, counts as one missing record: every release has archived only final runs. At first only the
+stop counted, so the loss of the releases after it read as pending frames (`ArchiveWithoutAStoredCountNeedsEveryRelease`). Taking a torn last block as evidence was rejected: an intact archive can have one, after a power loss.

@@ -80,6 +80,6 @@ tell them apart, and each row has the declaration that does.
 | Limit | The two histories | Declaration | Answer without it |
 |---|---|---|---|
 | A planned end waits | The readouts have ended early, or they pause and will go on. A producer's exit proves nothing, because it may restart. | `finish_run`, `--readout-ended` | None: the run stays `stopping` with `is_end_planned`, and the wait names the option. |
-| A near or repeated stray id moves a bound; a far real frame is outside the run | Every readout publishes the same ids, once as real frames after a gap, and once by mistake. | `--first-frame-id`, `finish_run`, `--last-frame-id` | Every saved frame is delivered, and is in the report or its `saved_beyond_end`. **Nothing marks an inferred bound,** so the gap's drops can be of ids that the detector never had. |
+| A near or repeated stray id moves a bound; a far real frame is outside the run | Every readout publishes the same ids, once as real frames after a gap, and once by mistake. | `--first-frame-id`, `finish_run`, `--last-frame-id` | Every saved frame is delivered, and is in the report or its `saved_beyond_end`. The gap's drops can be of ids that the detector never had, so [the bound is marked](bugs/inferred-bounds-unmarked.md). |
 | After a stop without the senders, a piece is `outside_run` and its frame later `missing_piece` | One sender returns with a piece beyond the provisional end. The absent readouts have reached that id, or have not. | `--last-frame-id` | The piece is due in 2 s, and `outside_run` says nothing about its frame. The report is not final until the end is. |
 | Such a frame is `unknown` | The piece preceded the stop, or followed it, and the clock that would order them has restarted. | `--last-frame-id` | `unknown` |

@@ -8,8 +8,10 @@
 
 **Fix:** A summary keeps as many runs as the log does, 1,024, within its former worst-case size of 64 runs of 4,096 senders. A run that is active in the log gets its outcomes even without a descriptor in the summary.
 
-**Limit:** Older runs are still absent from the ledger, and their ids stay used. A journal that is too small for the summary loses the old runs first.
+**Older runs** are in no node's storage, which is bounded, so no recovery can restore them. A journal that is too small for the summary loses the old runs first.
+At first nothing said so, and the ids below the summary's catalog could be used again. `restoration_begun` now records the highest omitted id.
+`tfb run list` is then incomplete unless later runs fill it, and the refusal of a report names the recovery.
 
 **Cost:** A sender's snapshot grows by about 400 bytes for each earlier run of 240 senders.
 
-**Test:** `ManyLostRunsTest.*`.
+**Test:** `ManyLostRunsTest.*` and `RestoredRunTest.AnswersNameTheRunsThatARecoveryHasOmitted`.

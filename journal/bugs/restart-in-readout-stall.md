@@ -1,4 +1,4 @@
-# A restart while most readouts stalled put its boundary in the past (partly open)
+# A restart while most readouts stalled put its boundary in the past
 
 Found by an independent tester, a model. With 3 of 5 readouts paused for 0.6 s, `run restart --include` dropped 8 frames.
 
@@ -6,7 +6,11 @@ Found by an independent tester, a model. With 3 of 5 readouts paused for 0.6 s, 
 
 **Fix.** A restart that excludes nobody waits until the others resume, or have stalled for 1.7 s.
 
-**Open.** It does not wait if it also excludes a sender; no test shows that. A stall of all readouts is covered since:
-`InclusionBeginsAboveTheFramesOfAStallOfAllReadouts`.
+One that also excludes a sender must not wait, because the exclusion may save the frames that this sender blocks. Its inclusion begins where the
+stalled readouts will be once they have caught up: the rate before the stall, times the stall and the usual 0.6 s. The present rate would not
+do, because it falls during the stall.
 
-**Test.** `CommandEvidenceTest.RestartWaitsWhileMostReadoutsStall`.
+**Cost.** If the stall was a pause of the detector, that inclusion begins up to 1.7 s of frames later. No frame is dropped for that.
+
+**Tests.** `CommandEvidenceTest.RestartWaitsWhileMostReadoutsStall`, `InclusionBeginsAboveTheFramesOfAStallOfAllReadouts` and
+`InclusionWithAnExclusionBeginsAboveTheFramesOfAStall`.

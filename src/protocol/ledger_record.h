@@ -330,13 +330,21 @@ struct CopyQuarantined {
   bool is_backup = false;  // It stays in the backup directory.
 };
 
+// The first record of a forced recovery, or of a later restoration. The records from here on may
+// replace others that a client has read. No release before format version 5 writes it.
+struct RestorationBegun {
+  // The highest id of the lost runs that no sender can describe any more, or 0. The ledger lacks
+  // those runs.
+  RunId max_omitted_run_id = 0;
+};
+
 using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
                  OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
                  BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned,
                  PiecesDiscarded, FrameRecordsLost, FramesInherited, RunEndChanged, OutageObserved,
-                 CopyQuarantined, SendersChanged, PiecesRetained>;
+                 CopyQuarantined, SendersChanged, PiecesRetained, RestorationBegun>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

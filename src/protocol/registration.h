@@ -71,6 +71,11 @@ struct RunInfo {
   std::vector<SenderId> list_all_senders() const;
   // No later set, and no run that continues this one, begins below it.
   FrameId get_latest_boundary() const;
+  void set_end(std::optional<FrameId> frame_id, std::optional<bool> is_inferred) {
+    end_frame_id = frame_id;
+    is_end_inferred = is_inferred;
+  }
+  void clear_end() { set_end(std::nullopt, std::nullopt); }
 
   RunId run_id = 0;  // 0 before the first run.
   RunState state = RunState::kStopped;
@@ -87,6 +92,10 @@ struct RunInfo {
   // not in `senders` may be included automatically.
   std::map<std::string, std::uint32_t> auto_exclusion_counts;
   PartitionIndex partition_index = 0;  // Equal for the runs of a series.
+  // True if the leader has derived the bound from published frame ids, which may be stray ones.
+  // False if the operator or the readouts have declared it. Empty before format version 5.
+  std::optional<bool> is_start_inferred;
+  std::optional<bool> is_end_inferred;  // Also empty without end_frame_id.
 };
 
 }  // namespace tfb

@@ -69,7 +69,7 @@ void RunCatalog::record_continuation(const RunInfo& previous, const RunInfo& nex
                           .changes_senders = previous.senders != next.senders};
   RunInfo& stopping = stopping_runs.emplace_back(previous);
   stopping.state = RunState::kStopping;
-  stopping.end_frame_id = next.first_frame_id;
+  stopping.set_end(next.first_frame_id, next.is_start_inferred);
 }
 
 bool RunCatalog::is_consistent() const {

@@ -74,7 +74,7 @@ bool RunHistory::record_change(const RunInfo& run) {
   if (entry == nullptr) return false;
   entry->run.state = run.state;
   entry->run.first_frame_id = run.first_frame_id;
-  entry->run.end_frame_id = run.end_frame_id;
+  entry->run.set_end(run.end_frame_id, run.is_end_inferred);
   return true;
 }
 

@@ -50,6 +50,7 @@ class LedgerChecker {
   void check_event(const BackupSaved& event);
   void check_event(const BackupDiscarded& event);
   static void check_event(const OutageObserved& /*event*/) {}
+  static void check_event(const RestorationBegun& /*event*/) {}
   void check_event(const FrameRecordsLost& event);
   static void check_event(const PiecesDiscarded& /*event*/) {}
   void check_event(const PiecesReleased& event);

@@ -73,6 +73,12 @@ RecordRange ExportRange::resolve_indexes(LedgerSession& ledger) {
 
 void ExportRange::check_end(LedgerSession& ledger) const { check_cursor(ledger, end_.value()); }
 
+std::optional<std::uint64_t> ExportRange::find_unverified_index(LedgerSession& ledger) const {
+  if (start_.unix_time_us != 0) return std::nullopt;
+  const std::vector<IndexedRecord> records = ledger.list_restorations(start_.record_count);
+  return records.empty() ? std::nullopt : std::optional(records.front().index);
+}
+
 std::uint64_t ExportRange::get_next_index(const IndexedRecord& last_entry) const {
   return (last_entry.index + 1) | (has_start_age_ ? kResolvedAgeFlag : 0);
 }

@@ -21,6 +21,9 @@ class ExportRange {
   RecordRange resolve_indexes(LedgerSession& ledger);
   // Call it after the last record. Throws like check_cursor, as after a forced recovery meanwhile.
   void check_end(LedgerSession& ledger) const;
+  // Without a cursor: the index of the first recovery before this page. The client's earlier
+  // pages may have had other records from there on.
+  std::optional<std::uint64_t> find_unverified_index(LedgerSession& ledger) const;
   // The `first_index` of the page that follows `last_entry`.
   std::uint64_t get_next_index(const IndexedRecord& last_entry) const;
   // The `cursor` of the page that follows `last_entry`. Requires both resolutions.

@@ -33,6 +33,11 @@ struct QueryOptions : LedgerQueryOptions {
   bool prints_csv = false;
 };
 
+void mark_incomplete(Answer& answer, std::string warning) {
+  if (answer.quality != Answer::Quality::kOutdated) answer.quality = Answer::Quality::kIncomplete;
+  answer.warnings.push_back(std::move(warning));
+}
+
 Answer query_waiting_frames(OperatorApi& api, const QueryOptions& options) {
   const ClusterView view = api.get_observer().fetch_view(
       make_deadline(options), {options.run_id, options.limit.value_or(kDefaultLimit)});
@@ -82,9 +87,14 @@ Answer query_events(OperatorApi& api, const QueryOptions& options) {
 
 Answer query_runs(OperatorApi& api, const QueryOptions& options) {
   LedgerAccess access(api, options);
-  return access.make_answer(
-      describe_runs(access.get_ledger(), access.get_nodes(), options.limit.value_or(kDefaultLimit)),
-      format_runs);
+  const Json report =
+      describe_runs(access.get_ledger(), access.get_nodes(), options.limit.value_or(kDefaultLimit));
+  Answer answer = access.make_answer(report, format_runs);
+  if (!report["max_omitted_run_id"].is_null()) {
+    mark_incomplete(answer, fmt::format("a recovery has lost the records of runs with ids up to {}",
+                                        report["max_omitted_run_id"].get<RunId>()));
+  }
+  return answer;
 }
 
 Answer query_run_report(OperatorApi& api, const QueryOptions& options) {
@@ -137,7 +147,15 @@ Answer export_ledger(OperatorApi& api, const QueryOptions& options) {
       [&](RecordRange gap) { add_record(describe_gap(gap)); },
       range.resolve_indexes(access.get_ledger()));
   if (page["next_cursor"].is_null()) range.check_end(access.get_ledger());
-  return access.make_answer(std::move(page), nullptr);
+  const std::optional<std::uint64_t> index = range.find_unverified_index(access.get_ledger());
+  Answer answer = access.make_answer(std::move(page), nullptr);
+  if (index) {
+    mark_incomplete(
+        answer, fmt::format("a recovery has replaced the records from index {} on, and first_index "
+                            "does not say which ones the previous page had: continue with cursor",
+                            *index));
+  }
+  return answer;
 }
 
 using Query = Definition<QueryOptions>;

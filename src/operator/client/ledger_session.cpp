@@ -84,15 +84,25 @@ RunId get_changed_run_id(const LedgerEvent& event) {
   return std::get<RunEndChanged>(event).run_id;
 }
 
-// An archive has the stop of each of its runs, so its files have then lost their end.
-bool lacks_run_stop(LedgerSession archive) {
+bool has_unreleased_frames(RunProgress progress) {
+  FrameSet unreleased = std::move(progress.outcomes[Outcome::kSaved].frames);
+  for (const auto& [result, totals] : progress.releases)
+    unreleased = subtract_frames(unreleased, totals.frames);
+  return !unreleased.empty();
+}
+
+// An archive has the stop and every release of each of its runs, so its files have then lost their
+// end.
+bool has_unfinished_run(LedgerSession archive) {
   std::map<RunId, bool> are_active;
   for (const IndexedRecord& entry : archive.read_run_records()) {
     if (const auto* change = std::get_if<RunChanged>(&entry.record.event))
       are_active[change->run.run_id] = change->run.is_active();
   }
   return archive.count_missing_records() == 0 &&
-         std::ranges::any_of(are_active, [](const auto& entry) { return entry.second; });
+         std::ranges::any_of(are_active, [&](const auto& entry) {
+           return entry.second || has_unreleased_frames(archive.summarize_run(entry.first));
+         });
 }
 
 }  // namespace
@@ -245,8 +255,10 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
   }
   if (found) return *found;
   reject_query(fmt::format(
-      "the ledger has no run{}{}{}{}", run_id ? fmt::format(" {}", *run_id) : "",
+      "the ledger has no run{}{}{}{}{}", run_id ? fmt::format(" {}", *run_id) : "",
       missing_records_.empty() ? "" : ", but it lacks records",
+      run_id.value_or(1) <= find_max_omitted_run_id() ? "; a recovery may have lost its records"
+                                                      : "",
       start_index_ > 0U ? "; its oldest runs are archived" : "",
       archive_end_index_ != UINT64_MAX ? "; the later runs are not in this archive" : ""));
 }
@@ -378,6 +390,26 @@ std::vector<IndexedRecord> LedgerSession::find_receiver_records_before(
   return receiver_records;
 }
 
+std::vector<IndexedRecord> LedgerSession::list_restorations(std::uint64_t end_index) {
+  std::vector<IndexedRecord> records;
+  const FrameSet missing_records = missing_records_;
+  visit_stored_pages(
+      {{0, std::min(end_index, record_count_)}, {.types = get_type_mask<RestorationBegun>()}},
+      [&](LedgerPage& page) {
+        std::ranges::move(page.records, std::back_inserter(records));
+        return true;
+      });
+  missing_records_ = missing_records;
+  return records;
+}
+
+RunId LedgerSession::find_max_omitted_run_id() {
+  RunId run_id = 0;
+  for (const IndexedRecord& entry : list_restorations())
+    run_id = std::max(run_id, std::get<RestorationBegun>(entry.record.event).max_omitted_run_id);
+  return run_id;
+}
+
 RunProgress LedgerSession::summarize_run(RunId run_id) {
   RunProgress progress;
   visit_pages({.range = {0, record_count_}, .summarized_run_id = run_id},
@@ -420,7 +452,7 @@ LedgerSession open_stored_ledger(const std::filesystem::path& data_directory) {
   } else if (archive_end_index) {
     // Earlier releases did not store the count, so this is a lower bound.
     record_count = std::max(record_count, *archive_end_index);
-    if (lacks_run_stop({read_page, record_count, *archive_end_index})) ++record_count;
+    if (has_unfinished_run({read_page, record_count, *archive_end_index})) ++record_count;
   }
   LedgerSession session(read_page, record_count, archive_end_index.value_or(UINT64_MAX));
   if (are_archived_names_lost(directory)) session.mark_archived_names_lost();

@@ -73,6 +73,10 @@ class LedgerSession {
   // The receivers' registrations and changes, including those that an archive has left.
   std::vector<IndexedRecord> find_receiver_records_before(
       const std::vector<IndexedRecord>& records);
+  // The records of type RestorationBegun below `end_index`. A gap does not count as missing.
+  std::vector<IndexedRecord> list_restorations(std::uint64_t end_index = UINT64_MAX);
+  // The highest id of the runs that a recovery has left out of the ledger, or 0.
+  RunId find_max_omitted_run_id();
   RunProgress summarize_run(RunId run_id);
   void add_registrations(NodeDirectory& directory);
 

@@ -66,7 +66,7 @@ std::string get_type_name(const LedgerEvent& event) {
       "senders_listed",     "run_continued",     "backup_assigned",     "backup_saved",
       "backup_discarded",   "pieces_released",   "frame_returned",      "pieces_discarded",
       "frame_records_lost", "frames_inherited",  "run_end_changed",     "outage_observed",
-      "copy_quarantined",   "senders_changed",   "pieces_retained"};
+      "copy_quarantined",   "senders_changed",   "pieces_retained",     "restoration_begun"};
   static_assert(std::size(kNames) == std::variant_size_v<LedgerEvent>, "name each record type");
   return kNames[event.index()];
 }

@@ -63,6 +63,12 @@ struct FieldWriter {
     json.update(describe_run(event.run));
     json["senders"] = nodes.get_names(event.run.senders);
     json["run_uid"] = describe_identity(event.run.run_uid);
+    if (event.run.state == RunState::kRunning) {
+      const NodeSelector& selector = event.run.receivers;
+      json["receiver_selection"] = {{"names", selector.name_patterns},
+                                    {"excluded_names", selector.excluded_name_patterns},
+                                    {"labels", selector.labels}};
+    }
     if (!event.run.end_frame_id && !event.run.sender_sets.is_empty())
       json["other_sets"] = describe_other_sets(event.run, 0, 0);
   }
@@ -115,6 +121,10 @@ struct FieldWriter {
     json["run_id"] = event.run_id;
     json["is_provisional"] = event.is_provisional;
     if (event.end_frame_id) json["end_frame_id"] = *event.end_frame_id;
+  }
+
+  void operator()(const RestorationBegun& event) {
+    json["max_omitted_run_id"] = event.max_omitted_run_id;
   }
 
   void operator()(const OutageObserved& event) {
@@ -244,6 +254,8 @@ Json describe_run(const RunInfo& run) {
           {"state", get_name(run.state)},
           {"first_frame_id", run.first_frame_id},
           {"end_frame_id", to_nullable_json(run.end_frame_id)},
+          {"is_start_inferred", to_nullable_json(run.is_start_inferred)},
+          {"is_end_inferred", to_nullable_json(run.is_end_inferred)},
           {"sender_count", run.senders.size()},
           {"sender_set_index", run.sender_set_index},
           {"sender_set_first_frame_id", run.get_latest_boundary()}};

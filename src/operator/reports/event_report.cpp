@@ -81,6 +81,12 @@ class EventReader {
                         event.is_provisional ? "provisional" : "final")};
   }
 
+  Event operator()(const RestorationBegun& event) {
+    if (event.max_omitted_run_id == 0) return {"a recovery restores the decisions that nodes know"};
+    return {fmt::format("a recovery has lost the records of runs with ids up to {}",
+                        event.max_omitted_run_id)};
+  }
+
   Event operator()(const OutageObserved& event) {
     return {fmt::format("no scheduler led for {:.1f} s", to_seconds(event.duration))};
   }

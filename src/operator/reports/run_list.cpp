@@ -50,7 +50,13 @@ Json describe_runs(LedgerSession& ledger, const NodeDirectory& nodes, std::uint6
     entry["start_time"] = start_time;
     entry["stop_time"] = stop_time;
   }
-  return {{"runs", entries}};
+  // A full list of later runs has no gap.
+  const RunId omitted_id = ledger.find_max_omitted_run_id();
+  const bool is_complete = omitted_id == 0 || (entries.size() == limit &&
+                                               std::ranges::all_of(entries, [&](const Json& entry) {
+                                                 return entry["run_id"] > omitted_id;
+                                               }));
+  return {{"runs", entries}, {"max_omitted_run_id", is_complete ? Json() : Json(omitted_id)}};
 }
 
 std::string format_runs(const Json& report) {

@@ -204,6 +204,16 @@ std::string format_sender_sets(const Json& report) {
          "\n" + format_objects(rows, {"sender", "live_fraction"});
 }
 
+std::string format_inferred_bounds(const Json& report) {
+  const bool is_start = report["is_start_inferred"] == true;
+  const bool is_end = report["is_end_inferred"] == true;
+  if (!is_start && !is_end) return "";
+  return fmt::format("Inferred from the published frame ids: {}\n", is_start && is_end
+                                                                        ? "the start and the end"
+                                                                    : is_start ? "the start"
+                                                                               : "the end");
+}
+
 }  // namespace
 
 std::uint64_t count_live_frames(const RunAccount& account, FrameRange range) {
@@ -335,7 +345,8 @@ std::string format_run_account(const Json& report) {
          (report["is_end_provisional"] == true
               ? "The end is provisional until the run's senders return.\n"
               : "") +
-         format_sender_sets(report) + format_late_frames(report["late_frames"]) +
+         format_inferred_bounds(report) + format_sender_sets(report) +
+         format_late_frames(report["late_frames"]) +
          fill_template(report["saved_beyond_end"] == 0
                            ? "\n"
                            : "Outside the run: {saved_beyond_end} saved; {released_beyond_end}\n\n",

@@ -113,7 +113,8 @@ Refusal RunPlanner::operator()(const StartRunRequest& request) {
                     .first_frame_id = request.first_frame_id,
                     .senders = select_senders(context_.options, request.senders),
                     .receivers = request.receivers,
-                    .partition_index = partition_.get_index()};
+                    .partition_index = partition_.get_index(),
+                    .is_start_inferred = request.is_start_open};
   if (const auto& pending = partition_.pending_run) return describe_pending_run(*pending);
   plan_.message =
       fmt::format("run {} is running", current.is_active() ? current.run_id : run.run_id);
@@ -158,7 +159,8 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
                .senders = select_next_senders(state_, partition_, request),
                .receivers = current.receivers,
                .auto_exclusion_counts = select_auto_exclusions(state_, partition_, request),
-               .partition_index = partition_.get_index()};
+               .partition_index = partition_.get_index(),
+               .is_start_inferred = !request.first_frame_id};
   if (const auto& pending = partition_.pending_run) {
     if (request.previous_run_id != pending->run.run_id) {
       if (auto refusal = check_continued_run(state_, partition_, request.previous_run_id))
@@ -660,8 +662,10 @@ void RunPlanner::plan_stop(std::optional<FrameId> last_frame_id) {
   std::vector<RunInfo> runs = list_active_runs();
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     run->state = RunState::kStopping;
-    run->end_frame_id =
+    const FrameId end =
         last_frame_id ? *last_frame_id + 1 : get_boundaries().find_end_frame_id(*run);
+    run->set_end(end,
+                 /*is_inferred=*/!last_frame_id && end != get_boundaries().find_declared_end());
     plan_.commands.emplace_back(RunChanged{*run});
     if (run->end_frame_id > run->first_frame_id) return;
   }

@@ -123,7 +123,8 @@ void add_continuations(const ClusterState& state, const PartitionState& partitio
                 .senders = set.senders,
                 .receivers = partition.run.receivers,
                 .auto_exclusion_counts = change.auto_exclusion_counts,
-                .partition_index = partition.get_index()};
+                .partition_index = partition.get_index(),
+                .is_start_inferred = true};
     const std::vector<FramesInherited> inherited = boundaries.list_inherited_frames(run);
     // A frame that is or may be saved keeps its senders.
     std::vector<FrameRange> ranges;

@@ -47,7 +47,7 @@ bool RunAdvancer::is_continued(const RunInfo& run) const {
 void RunAdvancer::start_run(const RunDescriptor& descriptor) {
   RunInfo run = descriptor.run;
   run.state = RunState::kRunning;
-  run.end_frame_id.reset();
+  run.clear_end();
   const auto entry = summary_.run_catalog.entries.find(run.run_id);
   const PartitionState* partition = run.partition_index < state_.partitions.size()
                                         ? &state_.partitions[run.partition_index]
@@ -96,10 +96,11 @@ void RunAdvancer::end_runs(const PartitionState& partition, bool must_stop) {
 void RunAdvancer::end_run(RunInfo run, bool must_stop) {
   const RunInfo latest = get_latest_state(run);
   const bool is_over = must_stop || !latest.is_active();
-  if (latest.end_frame_id) {
-    run.end_frame_id = std::min(*latest.end_frame_id, run.end_frame_id.value_or(UINT64_MAX));
+  if (latest.end_frame_id && latest.end_frame_id <= run.end_frame_id.value_or(UINT64_MAX)) {
+    run.set_end(latest.end_frame_id, latest.is_end_inferred);
   } else if (is_over && !run.end_frame_id) {
-    run.end_frame_id = state_.history.ranges.find_first_hole({run.run_id, run.first_frame_id});
+    run.set_end(state_.history.ranges.find_first_hole({run.run_id, run.first_frame_id}),
+                /*is_inferred=*/true);
   }
   run.state = RunState::kStopping;
   sequence_.add_command(RunChanged{run});

@@ -52,9 +52,10 @@ class SummaryMerger {
       // If the run is added as stopped, no id that may never have been published enters its range.
       RunInfo& run = descriptor.run;
       if (!run.end_frame_id || run.is_active()) {
-        run.end_frame_id =
-            std::min(run.end_frame_id.value_or(UINT64_MAX),
-                     summary_.outcomes.ranges.find_first_hole({run.run_id, run.first_frame_id}));
+        const FrameId hole_id =
+            summary_.outcomes.ranges.find_first_hole({run.run_id, run.first_frame_id});
+        if (!run.end_frame_id || hole_id < run.end_frame_id)
+          run.set_end(hole_id, /*is_inferred=*/true);
       }
       merge_run(descriptor);
     }
@@ -342,11 +343,29 @@ void record_unverified_frames(CommandSequence& sequence, const std::set<FrameKey
   });
 }
 
+// A catalog has the ids of more runs than its summary describes, and the highest that it has
+// removed.
+RunId find_max_omitted_run_id(const ClusterState& state,
+                              const std::vector<HistorySummary>& summaries) {
+  std::set<RunId> run_ids;
+  for (const HistorySummary& summary : summaries) {
+    run_ids.insert(summary.run_catalog.forgotten_run_id);
+    for (const auto& [run_id, entry] : summary.run_catalog.entries) run_ids.insert(run_id);
+  }
+  for (const HistorySummary& summary : summaries) {
+    for (const RunHistory::Entry& entry : summary.runs.entries) run_ids.erase(entry.run.run_id);
+  }
+  std::erase_if(run_ids, [&](RunId run_id) { return state.run_catalog.has_started(run_id); });
+  return run_ids.empty() ? 0 : *run_ids.rbegin();
+}
+
 }  // namespace
 
 std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evidence) {
+  BeginRestoration beginning = evidence.beginning;
+  beginning.record = RestorationBegun{find_max_omitted_run_id(state, evidence.summaries)};
   CommandSequence sequence{std::move(state)};
-  sequence.add_command(evidence.beginning);
+  sequence.add_command(std::move(beginning));
   if (!evidence.beginning.lost_points.last_points.empty()) {
     sequence.add_command(ConditionObserved{NodeRole::kScheduler, evidence.leader_index,
                                            NodeCondition::kDecisionsLost});
@@ -364,6 +383,7 @@ std::vector<Command> merge_summaries(ClusterState state, const LossEvidence& evi
     for (const auto& [run_id, entry] : summary.run_catalog.entries) {
       if (!sequence.state.run_catalog.has_started(run_id)) end.used_run_ids.push_back(run_id);
     }
+    end.forgotten_run_id = std::max(end.forgotten_run_id, summary.run_catalog.forgotten_run_id);
     if (!merger.extends_log()) {
       forked_summaries.push_back(&summary);
       continue;

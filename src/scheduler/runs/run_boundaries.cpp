@@ -345,7 +345,24 @@ FrameId RunBoundaries::find_boundary(const std::vector<SenderId>& senders, bool 
   }
   // An included sender rejects its pieces until it has the decision, which one failover may
   // delay. Its readout, which may wait for the run, gets the same time again.
-  return std::max(min_boundary, add_frames(position, count_frames_in(2 * timing_.drop_margin)));
+  const Duration delay = 2 * timing_.drop_margin;
+  return std::max(min_boundary,
+                  add_frames(position, std::max(count_frames_in(delay),
+                                                count_frames_after_stall(senders, delay))));
+}
+
+// The position and the rate are those of the time until which half of the readouts have published.
+FrameId RunBoundaries::count_frames_after_stall(std::vector<SenderId> senders,
+                                                Duration duration) const {
+  std::erase_if(senders, [&](SenderId id) { return !partition_.run.contains_sender(id); });
+  if (senders.empty()) senders = partition_.run.senders;
+  const auto get_publish_time = [&](SenderId id) { return tracker_.get_readout(id).publish_time; };
+  std::ranges::sort(senders, {}, get_publish_time);
+  const TimePoint stall_time = get_publish_time(senders[senders.size() / 2]);
+  if (stall_time < now_ - timing_.get_drop_age() || stall_time > now_ - timing_.get_lag_timeout())
+    return 0;
+  return static_cast<FrameId>(std::ceil(tracker_.estimate_frame_rate_hz(stall_time) *
+                                        to_seconds(now_ - stall_time + duration)));
 }
 
 std::vector<FramesInherited> RunBoundaries::list_inherited_frames(const RunInfo& next) const {

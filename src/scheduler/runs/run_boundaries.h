@@ -22,6 +22,8 @@ class RunBoundaries {
   SetRunStart find_continued_start(const std::vector<SenderId>& senders) const;
   // True while delayed pieces can still lower the start.
   bool can_start_move_down() const;
+  // One past the last id, once over half of the latest run's readouts have declared theirs.
+  std::optional<FrameId> find_declared_end() const;
   // Where a stop ends `run`. Stray ids and one sender's wrong ids add no other ids to the run.
   FrameId find_end_frame_id(const RunInfo& run) const;
   // Returns the highest saved frame of `run` below that end, other than a stray one.
@@ -59,8 +61,6 @@ class RunBoundaries {
   // True once the run's first pieces have reached the drop age.
   bool has_start_timed_out() const;
   FrameId extend_start(FrameId frame_id) const;
-  // One past the last id, once over half of the latest run's readouts have declared theirs.
-  std::optional<FrameId> find_declared_end() const;
   bool is_complete(FrameId frame_id) const;
   // One past the latest complete frame that is not isolated, or 0.
   FrameId find_complete_end() const;
@@ -76,6 +76,9 @@ class RunBoundaries {
   FrameId find_exclusion_boundary(FrameId position, FrameId min_boundary,
                                   const std::vector<SenderId>& remaining_senders) const;
   bool has_most_pieces(FrameId frame_id, const FrameTracker::Frame& frame) const;
+  // The frames that stalled readouts among `senders` will have published after `duration`, if they
+  // catch up.
+  FrameId count_frames_after_stall(std::vector<SenderId> senders, Duration duration) const;
   // The frames that the readouts publish in `duration`.
   FrameId count_frames_in(Duration duration) const;
 

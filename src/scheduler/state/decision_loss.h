@@ -90,7 +90,8 @@ struct BeginRestoration {
   LogPosition min_position = 0;     // The log continues above it.
   LogPosition position_offset = 0;  // As in BeginTerm.
   PointSet lost_points;
-  Bytes base_state;  // As in BeginTerm.
+  Bytes base_state;                        // As in BeginTerm.
+  std::optional<RestorationBegun> record;  // Empty before format version 5.
 };
 
 // Precedes the parts of a summary that contains DecisionLoss::progress_point.
@@ -134,6 +135,7 @@ struct RecordConflicts {
 struct EndRestoration {
   PointSet merged_points;
   std::vector<RunId> used_run_ids;  // Of runs of which nothing else is known.
+  RunId forgotten_run_id = 0;       // The highest of the summaries' catalogs.
 };
 
 // Ends the frames in `range` that have no outcome, because their records are lost.

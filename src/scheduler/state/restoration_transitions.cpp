@@ -18,6 +18,7 @@ bool Transition::operator()(const BeginRestoration& command) {
   // The previous leader may have failed during its restoration.
   if (!loss.is_restoring()) ++loss.command_count;
   loss.command_position = state_.position + 1;
+  if (command.record) emit_event(*command.record);
   return true;
 }
 
@@ -86,6 +87,8 @@ bool Transition::operator()(const EndRestoration& command) {
   for (const RunId run_id : command.used_run_ids) {
     if (!state_.run_catalog.has_started(run_id)) state_.run_catalog.entries.try_emplace(run_id);
   }
+  RunId& forgotten_run_id = state_.run_catalog.forgotten_run_id;
+  forgotten_run_id = std::max(forgotten_run_id, command.forgotten_run_id);
   return true;
 }
 
@@ -132,7 +135,7 @@ bool Transition::add_run(const RunDescriptor& descriptor) {
   } else if (!is_known) {  // It is from format version 3 or earlier, and only the ledger has it.
     RunDescriptor stopped = descriptor;
     stopped.run.state = RunState::kStopped;
-    stopped.run.end_frame_id.reset();
+    stopped.run.clear_end();
     history.record_descriptor(stopped, /*is_restored=*/true);
   }
   if (state_.run_senders[run.run_id].empty()) {
@@ -167,11 +170,12 @@ void Transition::add_stopped_run(RunDescriptor descriptor) {
   }
   if (!run.senders.empty()) emit_event(std::move(list));
   const FrameId end_frame_id = std::max(run.first_frame_id, run.end_frame_id.value_or(0));
+  const std::optional<bool> is_end_inferred = run.is_end_inferred;
   run.state = RunState::kRunning;
-  run.end_frame_id.reset();
+  run.clear_end();
   emit_event(RunChanged{run, /*is_restored=*/true});
   run.state = RunState::kStopped;
-  run.end_frame_id = end_frame_id;
+  run.set_end(end_frame_id, is_end_inferred);
   emit_event(RunChanged{run, /*is_restored=*/true});
   if (run.senders.empty()) emit_event(RunEndChanged{run.run_id, /*is_provisional=*/true});
   emit_sender_list();

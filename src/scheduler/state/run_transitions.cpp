@@ -29,6 +29,9 @@ bool Transition::operator()(const RunChanged& command) {
     const FrameId end_frame_id = std::max(*next.end_frame_id, run.first_frame_id);
     // An end can only move down: the senders have discarded the pieces beyond it.
     const bool can_stop = run.state == RunState::kRunning || end_frame_id < run.end_frame_id;
+    if (next.is_end_inferred)  // An end below the start has become the start.
+      run.is_end_inferred =
+          end_frame_id == next.end_frame_id ? next.is_end_inferred : run.is_start_inferred;
     return can_stop && stop_run(std::move(run), end_frame_id);
   }
   if (run.state != RunState::kStopping || has_undecided_frames(run) ||
@@ -77,6 +80,7 @@ bool Transition::operator()(const ContinueRun& command) {
   change_run(catalog.stopping_runs.back());
   start_run(next);
   if (format_version_ >= 4) state_.run_history.entries.back().is_automatic = command.is_automatic;
+  partition->run.is_end_inferred = previous.is_end_inferred;
   return !previous.end_frame_id || stop_run(partition->run, *previous.end_frame_id);
 }
 
@@ -211,6 +215,7 @@ void Transition::confirm_run_end(PartitionState& partition, const ConfirmRunEnd&
                                     .is_unordered = true});
       }
       run.end_frame_id = end;
+      if (run.is_end_inferred) run.is_end_inferred = true;
       change_run(run);
     }
     emit_event(RunEndChanged{run.run_id, /*is_provisional=*/false});
@@ -235,7 +240,7 @@ bool Transition::start_run(const RunInfo& run) {
   state_.latest_partition_index = run.partition_index;
   if (!partition.run.is_active()) end_reservation(run.run_id);
   partition.run = run;
-  partition.run.end_frame_id.reset();
+  partition.run.clear_end();
   partition.is_run_end_reached = false;
   partition.counters = {};
   partition.sender_save_counts = {};

@@ -9,7 +9,6 @@ import pytest
 from api_process import JSON_HEADERS, ApiProcess, format_request, read_response
 from cluster_harness import wait_until
 from decision_loss import force_recovery, stop_survivor
-from known_issues import KnownIssueError
 from local_cluster import SCHEDULERS
 
 import tfb
@@ -164,7 +163,6 @@ def test_age_applies_to_an_export_from_the_index_of_a_record(operator_cluster):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an index names no history")
 def test_export_fails_if_a_forced_recovery_has_replaced_its_records(operator_cluster):
     api = ApiProcess(operator_cluster)
 
@@ -181,5 +179,10 @@ def test_export_fails_if_a_forced_recovery_has_replaced_its_records(operator_clu
     with pytest.raises(tfb.OperatorError) as refusal:
         api.operator.run_query("ledger export", cursor=page["next_cursor"])
     assert refusal.value.status == 409
-    if api.send_request("GET", f"/api/v1/ledger/export?first_index={page['next_index']}")[0] == 200:
-        raise KnownIssueError("first_index continues in the other history")
+    answer = api.operator.run_query("ledger export", first_index=page["next_index"])["answer"]
+    assert answer["quality"] == "incomplete"
+    assert "a recovery has replaced the records" in answer["warnings"][0]
+
+    page = api.operator.run_query("ledger export", limit=len(operator_cluster.export_ledger()) - 1)
+    last_page = api.operator.run_query("ledger export", cursor=page["next_cursor"])
+    assert page["answer"]["quality"] == last_page["answer"]["quality"] == "complete"

@@ -74,6 +74,8 @@ def test_isolated_frame_is_delivered_and_reported_outside_the_run(
     assert get_bounds(report) == expected_bounds
     assert (report["total"], report["reconstructed"], report["saved_beyond_end"]) == (3, 3, 1)
     assert report["released_beyond_end"]["reconstructed"] == 1
+    assert report["is_end_inferred"] is True
+    assert "Inferred from the published" in operator_cluster.run_command("run", "report").stdout
 
 
 def test_declared_last_frame_is_in_the_run_although_it_is_isolated(operator_cluster, producers):
@@ -82,6 +84,7 @@ def test_declared_last_frame_is_in_the_run_although_it_is_isolated(operator_clus
         producer.finish_run(1, 5000)
     report = stop_run(operator_cluster)
     assert (get_bounds(report), report["reconstructed"]) == ((0, 5001), 4)
+    assert report["is_end_inferred"] is False
 
 
 def test_planned_end_waits_until_the_operator_says_that_the_readouts_have_ended(

@@ -154,6 +154,21 @@ TEST_F(ConcurrentArchiveTest, ArchiveWithoutAStoredCountNeedsTheStopOfEachRun) {
   EXPECT_GT(count_missing_records(), 0U);
 }
 
+TEST_F(ConcurrentArchiveTest, ArchiveWithoutAStoredCountNeedsEveryRelease) {
+  records.pop_back();
+  change_run(1, RunState::kStopped);
+  add_event(FrameReleased{{1, 9}});
+  write_ledger();
+  archive_ledger(data, 2, archive);
+  remove_archive_files(".range");
+  remove_archive_files(".index");
+  EXPECT_EQ(count_missing_records(), 0U);
+  for (auto size = fs::file_size(get_last_segment()); size-- > 0;) {
+    fs::resize_file(get_last_segment(), size);
+    ASSERT_GT(count_missing_records(), 0U) << size;
+  }
+}
+
 TEST_F(ConcurrentArchiveTest, ArchiveWithoutItsEndMarkerIsRefused) {
   archive_run_1();
   remove_archive_files(".end");

@@ -1,7 +1,9 @@
 // Reports of a run that a late journal has restored after a later run.
 #include "history_fixture.h"
+#include "operator/reports/run_list.h"
 #include "operator/reports/run_report.h"
 #include "operator/reports/status_report.h"
+#include "support/test_utilities.h"
 
 namespace tfb {
 namespace {
@@ -28,6 +30,15 @@ TEST_F(RestoredRunTest, ReportIncludesTheFramesOfALateHolder) {
   expect_members(describe_run_account(read_run_account(ledger, ledger.find_run(7)), std::nullopt),
                  R"({"end_frame_id": 13, "total": 3, "unknown": 3, "is_final": true})");
   EXPECT_EQ(ledger.find_run(std::nullopt).end_frame_id, 100);
+}
+
+TEST_F(RestoredRunTest, AnswersNameTheRunsThatARecoveryHasOmitted) {
+  add_event(4s, RestorationBegun{.max_omitted_run_id = 5});
+  LedgerSession ledger = open_ledger();
+  EXPECT_EQ(describe_runs(ledger, {}, /*limit=*/1)["max_omitted_run_id"], nullptr);
+  EXPECT_EQ(describe_runs(ledger, {}, /*limit=*/2)["max_omitted_run_id"], 5);
+  EXPECT_THAT([&] { ledger.find_run(5); }, throws_message("a recovery may have lost its records"));
+  EXPECT_THAT([&] { ledger.find_run(6); }, testing::Not(throws_message("a recovery")));
 }
 
 TEST(RestoredRunStatusTest, UnknownFramesIncludeThoseWithoutAKnownOutcome) {

@@ -132,6 +132,14 @@ class ManyLostRunsTest : public ForkedLogTest {
     }
   }
 
+  std::optional<RunId> find_max_omitted_run_id() const {
+    for (const LedgerEvent& event : kept_.events) {
+      if (const auto* record = std::get_if<RestorationBegun>(&event))
+        return record->max_omitted_run_id;
+    }
+    return std::nullopt;
+  }
+
   void expect_whole_run(RunId run_id) const {
     const RunHistory::Entry* entry = kept_.state.run_history.find_entry(run_id);
     ASSERT_NE(entry, nullptr) << run_id;
@@ -145,6 +153,7 @@ TEST_F(ManyLostRunsTest, EveryRunOfTheCatalogIsRestored) {
   lose_runs(kRunCount);
   kept_.restore_decisions({lost_.summary});
   for (RunId run_id = kRunId; run_id < kRunId + kRunCount; ++run_id) expect_whole_run(run_id);
+  EXPECT_EQ(find_max_omitted_run_id(), 0);
 }
 
 TEST_F(ManyLostRunsTest, ActiveRunGetsItsOutcomesWithoutADescriptorInTheSummary) {
@@ -152,6 +161,15 @@ TEST_F(ManyLostRunsTest, ActiveRunGetsItsOutcomesWithoutADescriptorInTheSummary)
   lost_.summary.remove_old_runs(1);
   kept_.restore_decisions({lost_.summary});
   expect_whole_run(kRunId);
+  EXPECT_EQ(find_max_omitted_run_id(), kRunId + 1);
+}
+
+TEST_F(ManyLostRunsTest, RunsBeforeTheCatalogAreRecordedAsOmittedAndKeepTheirIds) {
+  lose_runs(RunCatalog::kMaxRunCount + 10);
+  kept_.restore_decisions({lost_.summary});
+  EXPECT_EQ(find_max_omitted_run_id(), kRunId + 9);
+  EXPECT_TRUE(kept_.state.run_catalog.has_started(kRunId + 9));
+  expect_whole_run(kRunId + 10);
 }
 
 }  // namespace

@@ -123,6 +123,38 @@ TEST_F(RunBoundaryTest, InclusionBeginsAboveTheFramesOfAStallOfAllReadouts) {
   EXPECT_GE(get_run().first_frame_id, next_frame_id_ + 60);
 }
 
+TEST_F(RunBoundaryTest, InclusionWithAnExclusionBeginsAboveTheFramesOfAStall) {
+  start_run(6);
+  ASSERT_EQ(exclude_sender(5).status, CommandStatus::kDone);
+  advance_by(2s);
+  for (std::size_t index = 0; index < 3; ++index) sources_[index].is_publishing = false;
+  advance_by(900ms);
+  const ContinueRunRequest request{
+      .previous_run_id = kRunId, .excluded_patterns = {"4"}, .included_patterns = {"5"}};
+  ASSERT_EQ(submit_command({"replace", request}).status, CommandStatus::kDone);
+  EXPECT_GE(get_run().first_frame_id, next_frame_id_ + 55);
+  EXPECT_LE(get_run().first_frame_id, next_frame_id_ + 65);
+}
+
+TEST_F(RunBoundaryTest, BoundsThatNobodyHasDeclaredAreMarkedAsInferred) {
+  start_run(3);
+  advance_by(1s);
+  EXPECT_EQ(execute_request(StopRunRequest{}).run.is_end_inferred, true);
+  pause_detector(100ms);
+  EXPECT_EQ(execute_request(StartRunRequest{.is_start_open = true}).run.is_start_inferred, true);
+  EXPECT_EQ(get_run().is_end_inferred, std::nullopt);
+}
+
+TEST_F(RunBoundaryTest, RestartInfersItsBoundaryAndKeepsADeclaredEnd) {
+  start_run(3);
+  advance_by(1s);
+  EXPECT_EQ(execute_request(StopRunRequest{.last_frame_id = 999}).run.is_end_inferred, false);
+  const RunInfo next = exclude_sender(2).run;
+  EXPECT_EQ(next.is_start_inferred, true);
+  EXPECT_EQ(next.is_end_inferred, false);
+  EXPECT_EQ(get_state().run_history.find_entry(kRunId)->run.is_end_inferred, true);
+}
+
 TEST_F(RunBoundaryTest, InclusionBetweenBurstsWaitsForAtMostTheFrameDeadline) {
   start_run_without_sender_2();
   const TimePoint end_time = now_ + get_timing().frame_deadline;
