@@ -6,20 +6,22 @@ groups:
       # The share of free slots excludes the start of a run, when nothing is released yet.
       - alert: TfbFarmFillingUp
         expr: |
-          min by (cluster) (tfb_farm_free_slots / ((tfb_save_rate_hz - tfb_release_rate_hz) > 0)) < 30
-          and min by (cluster) (tfb_farm_free_slots / tfb_farm_slots) < 0.7
+          min by (cluster) (
+            tfb_farm_free_slots / ((tfb_save_rate_hz - tfb_release_rate_hz) > 0) and tfb_farm_free_slots / tfb_farm_slots < 0.7
+            or tfb_run_free_slots / (tfb_run_fill_rate_hz > 0) and tfb_run_free_slots / tfb_run_slots < 0.7
+          ) < 30
         for: 2s
         labels: {severity: critical}
         annotations:
           summary: 'Every slot is in use in {{ $value | printf "%.0f" }} s'
       - alert: TfbFreeSlotsLow
-        expr: min by (cluster) (tfb_farm_free_slots / tfb_farm_slots) < 0.25
+        expr: min by (cluster) (tfb_farm_free_slots / tfb_farm_slots or tfb_run_free_slots / tfb_run_slots) < 0.25
         for: 2s
         labels: {severity: critical}
         annotations:
           summary: '{{ $value | humanizePercentage }} of the slots are free'
       - alert: TfbCapacityMarginLow
-        expr: max by (cluster) (tfb_frame_rate_hz / tfb_farm_capacity_hz) > 0.95
+        expr: max by (cluster) (tfb_frame_rate_hz / tfb_farm_capacity_hz or tfb_run_frame_rate_hz / tfb_run_capacity_hz) > 0.95
         for: 10s
         labels: {severity: warning}
         annotations:

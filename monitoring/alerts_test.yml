@@ -23,6 +23,35 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, severity: critical}
             exp_annotations: {summary: '12.87% of the slots are free'}
+  - name: One of two concurrent runs fills its receivers
+    interval: 1s
+    input_series:
+      - {series: 'tfb_farm_slots{cluster="c"}', values: 2000x40}
+      - {series: 'tfb_farm_free_slots{cluster="c"}', values: 2000-10x40}
+      - {series: 'tfb_run_slots{cluster="c",run_id="1"}', values: 400x40}
+      - {series: 'tfb_run_free_slots{cluster="c",run_id="1"}', values: 400-10x40}
+      - {series: 'tfb_run_fill_rate_hz{cluster="c",run_id="1"}', values: 10x40}
+      - {series: 'tfb_run_frame_rate_hz{cluster="c",run_id="1"}', values: 20x40}
+      - {series: 'tfb_run_capacity_hz{cluster="c",run_id="1"}', values: 10x40}
+      - {series: 'tfb_run_slots{cluster="c",run_id="2"}', values: 0x40}
+      - {series: 'tfb_run_free_slots{cluster="c",run_id="2"}', values: 0x40}
+    alert_rule_test:
+      - {alertname: TfbFarmFillingUp, eval_time: 10s}
+      - alertname: TfbFarmFillingUp
+        eval_time: 20s
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations: {summary: 'Every slot is in use in 20 s'}
+      - alertname: TfbCapacityMarginLow
+        eval_time: 20s
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations: {summary: 'The frame rate is 200% of the ready capacity'}
+      - alertname: TfbFreeSlotsLow
+        eval_time: 36s
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations: {summary: '10% of the slots are free'}
   - name: 100 of 1,400 receivers fail
     interval: 1s
     input_series:

@@ -235,6 +235,8 @@ struct ActiveRun {
   RunCounters counters;
   bool is_end_planned = false;  // As in ClusterStatus, like the next.
   std::optional<RunId> pending_run_id;
+  double frame_rate_hz = 0;  // Of its partition, over the last second, like the next.
+  double fill_rate_hz = 0;   // The saves minus the releases.
 };
 
 // One replica's view. Senders' liveness, rates and other replicas are known only to the leader.

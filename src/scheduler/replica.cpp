@@ -269,6 +269,14 @@ ClusterStatus Replica::get_status(TimePoint now) const {
   status.frame_rate_hz = rates.frame_rate_hz;
   status.release_rate_hz = rates.release_rate_hz;
   status.save_rate_hz = rates.save_rate_hz;
+  for (const auto& [run_id, reading] : committed_.get_run_rates()) {
+    const PartitionIndex index = get_state().get_serving_partition(run_id).get_index();
+    for (ActiveRun& active : status.runs) {
+      if (active.run.partition_index != index) continue;
+      active.frame_rate_hz += reading.frame_rate_hz;
+      active.fill_rate_hz += reading.save_rate_hz - reading.release_rate_hz;
+    }
+  }
   status.histograms = committed_.get_histograms();
   status.recent_drops = committed_.get_drops().list_recent_drops(now);
   status.max_frame_age = rates.max_frame_age;

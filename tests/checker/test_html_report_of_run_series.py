@@ -95,6 +95,38 @@ def test_shares_follow_the_capacity_of_their_time(render_ledger):
     assert parse_deviations(render_ledger(records)) == {"a": 0, "b": 0}
 
 
+def test_concurrent_runs_count_only_their_own_receivers(render_ledger):
+    def start_run(run_id, *names):
+        selection = {"names": names, "excluded_names": [], "labels": {}}
+        return make_run(run_id, "running", 0) | {"receiver_selection": selection}
+
+    def assign_receiver(name, run_id):
+        keys = {"receiver": name, "capacity_hz": 10, "assigned_run_id": run_id}
+        return {"type": "receiver_changed", "unix_time_us": 5_000_000, **keys}
+
+    records = [
+        *REGISTRATIONS,
+        make_registration("c"),
+        start_run(1),
+        *make_frames(1, 0, "abc"),
+        assign_receiver("c", 0),
+        start_run(2, "[c-d]"),
+        make_registration("d"),
+        *make_frames(2, 0, "cd"),
+        *make_frames(1, 3, "abab"),
+        {"type": "run_continued", "run_id": 3, "previous_run_id": 1},
+        start_run(3),
+        *make_frames(3, 7, "ab"),
+    ]
+    page = render_ledger(records, 1)
+    assert parse_deviations(page) == {"a": 0, "b": 0, "c": 0}
+    assert "slots at each time, at most 12." in page
+    for run_id, names in ((2, "cd"), (3, "ab")):
+        page = render_ledger(records, run_id)
+        assert parse_deviations(page) == dict.fromkeys(names, 0)
+        assert re.search(r"the 8 slots\.|at most 8\.", page)
+
+
 def test_archived_registrations_leave_only_balance_and_slots_unknown(render_ledger):
     page = render_ledger(SERIES[SERIES.index(make_run(2, "running", 2)) :])
     assert (parse_figures(page)["Saved"], parse_deviations(page)) == ("6", {})
@@ -116,6 +148,27 @@ def test_totals_are_those_of_the_run_report(render_ledger):
     ]
     expected = {"Saved": "3", "Reconstructed": "1", "Pending": "0", "Unknown": "3", "Dropped": "2"}
     assert expected.items() <= parse_figures(render_ledger(records)).items()
+
+
+@pytest.mark.parametrize(
+    ("run_id", "expected_counts"), [(1, ("4", "3", "1", "0")), (2, ("2", "2", "0", "0"))]
+)
+def test_restored_frames_count_with_their_results(render_ledger, run_id, expected_counts):
+    records = [
+        *REGISTRATIONS,
+        make_run(1, "running", 0),
+        make_range("frame_records_lost", 0, 0, outcome="saved", result="failed"),
+        make_range("frame_records_lost", 1, 5, outcome="saved", result="reconstructed"),
+        make_run(2, "running", 4),
+        make_range("frames_inherited", 4, 5, outcome="saved", run_id=2, previous_run_id=1),
+        make_run(1, "stopped", 0, 4),
+        make_run(2, "stopped", 4, 6),
+    ]
+    figures = parse_figures(render_ledger(records, run_id))
+    assert (
+        tuple(map(figures.get, ("Saved", "Reconstructed", "Failed", "Pending"))) == expected_counts
+    )
+    assert "Unknown" not in figures
 
 
 def test_moved_frame_frees_the_slot_of_its_former_owner():

@@ -51,6 +51,8 @@ class Content:
     latency_by_bin: dict[int, LatencyBin] = field(default_factory=dict)
     drop_count_by_bin: Counter[int] = field(default_factory=Counter)
     slot_count: int = 0  # 0 if it is unknown.
+    # It replaces slot_count from each of these bins on.
+    slot_count_by_bin: dict[int, int] = field(default_factory=dict)
     occupancy_caption: str = ""
     slot_change_by_bin: Counter[int] = field(default_factory=Counter)
     balance_caption: str = ""

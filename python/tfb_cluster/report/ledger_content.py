@@ -6,12 +6,10 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from typing import Any
 
 from tfb_cluster.errors import InputError
 from tfb_cluster.report.content import Content, Marker, Table, get_bin
-
-Record = dict[str, Any]
+from tfb_cluster.report.run_receivers import Record, RunReceivers
 
 _FRAME_RECORD_TYPES = frozenset(
     {
@@ -68,10 +66,13 @@ class _ReleaseLog:
             lambda: defaultdict(lambda: array("Q"))
         )
         self._previous_run_ids: dict[int, int] = {}
+        self._loss_records: defaultdict[int, list[Record]] = defaultdict(list)
 
     def read_record(self, record: Record) -> None:
         if record["type"] == "frame_released":
             self._frame_ids[record["run_id"]][record["result"]].append(record["frame_id"])
+        elif record["type"] == "frame_records_lost":
+            self._loss_records[record["run_id"]].append(record)
         elif record["type"] == "frames_inherited":
             self._previous_run_ids[record["run_id"]] = record["previous_run_id"]
         elif record["type"] == "run_changed" and record["state"] == "stopped":
@@ -86,11 +87,17 @@ class _ReleaseLog:
             run_id = previous_run_ids.pop(run_id)
             for result, ids in self._frame_ids[run_id].items():
                 counts[result] += sum(i in frames for i in ids)
+            for record in self._loss_records[run_id]:
+                count = _count_frames(record, frames.start, frames.stop)
+                counts[record.get("result", "unknown")] += count
         return counts
 
 
 class _RunReader:
-    def __init__(self, run: Record, receivers: dict[str, _Receiver]) -> None:
+    def __init__(self, run: Record, receivers: dict[str, _Receiver], owners: RunReceivers) -> None:
+        # An export of release 0.4.0 or earlier does not say which receivers a run has.
+        self._run_receivers = owners if "receiver_selection" in run else None
+        self._slot_total_by_bin: dict[int, int] = {}  # After the bin's last change.
         self.run_id = run["run_id"]
         self.is_stopped = False
         self._run = run
@@ -105,8 +112,7 @@ class _RunReader:
         # By release result, or "saved". The run's range is known only at its end.
         self._frame_ids: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
         self._inherited_records: list[Record] = []  # Of the frames that are no drops.
-        self._unknown_outcome_count = 0
-        self._unrecorded_save_count = 0
+        self._loss_records: list[Record] = []  # Of the type frame_records_lost.
         self._has_unknown_capacity = False
         self._start_us: int | None = None
         self._time_s = 0.0
@@ -121,12 +127,15 @@ class _RunReader:
                 self.record_receiver(name, receiver)
 
     def record_receiver(self, name: str, receiver: _Receiver) -> None:
-        if not self.is_stopped:
-            slot_count = 0 if receiver.has_left else receiver.slot_count
+        is_own = self._run_receivers is None or self._run_receivers.has_receiver(self.run_id, name)
+        if not self.is_stopped and (is_own or name in self._slot_counts):
+            is_absent = receiver.has_left or not is_own
+            slot_count = 0 if is_absent else receiver.slot_count
             self._slot_total += (slot_count or 0) - (self._slot_counts.get(name) or 0)
             self._max_slot_total = max(self._max_slot_total, self._slot_total)
             self._slot_counts[name] = slot_count
-            capacity_hz = 0 if receiver.has_left else receiver.capacity_hz
+            self._slot_total_by_bin[get_bin(self._time_s)] = self._slot_total
+            capacity_hz = 0 if is_absent else receiver.capacity_hz
             self._capacity_changes.append((self._saved_counts.total(), name, capacity_hz))
 
     def read_record(self, record: Record) -> None:
@@ -174,10 +183,7 @@ class _RunReader:
                 self._drops.append((self._time_s, record | drop))
             return
         if record["type"] == "frame_records_lost":
-            if record["outcome"] == "saved":
-                self._unrecorded_save_count += _count_frames(record)
-            else:
-                self._unknown_outcome_count += _count_frames(record)
+            self._loss_records.append(record)
             return
         slot = (record["frame_id"], record["receiver"])
         if record["type"] == "frame_saved":
@@ -265,6 +271,17 @@ class _RunReader:
             self._content.drop_count_by_bin[get_bin(time_s)] += count
         return +counts
 
+    def _describe_slots(self, content: Content) -> None:
+        content.occupancy_caption = "Unknown: the receivers' slot counts are in an archive."
+        if not self._has_unknown_capacity and None not in self._slot_counts.values():
+            content.slot_count = self._max_slot_total
+            content.occupancy_caption = f"Share of the {content.slot_count:,} slots."
+            if self._run_receivers is not None and len(set(self._slot_total_by_bin.values())) > 1:
+                content.slot_count_by_bin = self._slot_total_by_bin
+                content.occupancy_caption = (
+                    f"Share of the run's slots at each time, at most {content.slot_count:,}."
+                )
+
     def build_content(self, releases: _ReleaseLog) -> Content:
         content = self._content
         end_id = self._run["end_frame_id"]
@@ -275,9 +292,15 @@ class _RunReader:
                 for state, frame_ids in self._frame_ids.items()
             }
         )
-        saved_count = release_counts.pop("saved", 0) + self._unrecorded_save_count
-        release_counts["unknown"] += self._unrecorded_save_count + self._unknown_outcome_count
-        unknown_outcome_count = self._unknown_outcome_count
+        saved_count = release_counts.pop("saved", 0)
+        unknown_outcome_count = 0
+        for record in self._loss_records:
+            count = _count_frames(record, frame_range.start, end_id)
+            release_counts[record.get("result", "unknown")] += count
+            if record["outcome"] == "saved":
+                saved_count += count
+            else:
+                unknown_outcome_count += count
         for record in self._inherited_records:
             first_id = max(record["first_frame_id"], frame_range.start)
             frames = range(first_id, min(record["last_frame_id"] + 1, frame_range.stop))
@@ -319,10 +342,7 @@ class _RunReader:
             content.warnings.append("the export lacks the run's end")
         content.markers = self._list_markers()
         content.latency_caption = "From a frame's first piece to its save, at the leader."
-        content.occupancy_caption = "Unknown: the receivers' slot counts are in an archive."
-        if not self._has_unknown_capacity and None not in self._slot_counts.values():
-            content.slot_count = self._max_slot_total
-            content.occupancy_caption = f"Share of the {content.slot_count:,} slots."
+        self._describe_slots(content)
         content.balance_caption = (
             "Saved frames against the capacity-weighted share, over the whole run and regardless "
             "of health. Grey: saved no frame."
@@ -340,6 +360,7 @@ def build_ledger_content(lines: Iterable[str], run_id: int | None) -> Content:
     receivers: dict[str, _Receiver] = {}
     reader: _RunReader | None = None
     releases = _ReleaseLog()
+    owners = RunReceivers()
     started_run_ids: set[int] = set()
     for line_number, line in enumerate(lines, 1):
         if not line.strip():
@@ -347,20 +368,21 @@ def build_ledger_content(lines: Iterable[str], run_id: int | None) -> Content:
         try:
             record = json.loads(line)
             releases.read_record(record)
+            changed_names = owners.read_record(record)
             if record["type"] in ("receiver_registered", "receiver_changed"):
-                receiver = receivers.setdefault(record["receiver"], _Receiver())
-                receiver.read_record(record)
-                if reader is not None:
-                    reader.record_receiver(record["receiver"], receiver)
+                receivers.setdefault(record["receiver"], _Receiver()).read_record(record)
+                changed_names = [record["receiver"]]
             # A run stops after the start of the one that continues it, and an open start moves
             # after the start of a concurrent run.
             is_running = record["type"] == "run_changed" and record["state"] == "running"
             if is_running and record["run_id"] not in started_run_ids:
                 started_run_ids.add(record["run_id"])
                 if run_id in (None, record["run_id"]):
-                    reader = _RunReader(record, receivers)
+                    reader = _RunReader(record, receivers, owners)
             if reader is not None:
                 reader.read_record(record)
+                for name in filter(receivers.__contains__, changed_names):
+                    reader.record_receiver(name, receivers[name])
         except (ValueError, KeyError, TypeError) as error:
             raise InputError(f"line {line_number} is no ledger record: {error!r}") from error
     if reader is None:

@@ -62,14 +62,17 @@ def plot_latency(content: Content) -> str:
 def plot_occupancy(content: Content) -> str:
     """Every point has a value, so that the line stays level while nothing changes."""
     percent_by_time_s: dict[float, float] = {}
-    used_count = 0
+    used_count, slot_count = 0, content.slot_count
     end_bin = get_bin(content.duration_s) + 1
     point_bins = range(0, end_bin, _count_bins_per_point(content))
-    change_bins = (bin_index for bin_index in content.slot_change_by_bin if bin_index < end_bin)
+    all_bins = {*content.slot_change_by_bin, *content.slot_count_by_bin}
+    change_bins = (bin_index for bin_index in all_bins if bin_index < end_bin)
     for bin_index in sorted({*point_bins, *change_bins}):
         used_count += content.slot_change_by_bin[bin_index]
         time_s = _get_point_time_s(content, bin_index)
-        percent = 100 * used_count / max(1, content.slot_count)
+        slot_count = content.slot_count_by_bin.get(bin_index, slot_count)
+        # A receiver that has left the run still holds its frames.
+        percent = min(100, 100 * used_count / max(1, slot_count))
         percent_by_time_s[time_s] = max(percent, percent_by_time_s.get(time_s, 0))
     chart = _create_time_chart(content, "Slot occupancy over time", Axis("%", 0, 100))
     chart.add_line(percent_by_time_s.items(), "primary")

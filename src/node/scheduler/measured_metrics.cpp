@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "operator/reports/farm_speed.h"
+#include "operator/reports/run_load.h"
 
 namespace tfb {
 namespace {
@@ -18,8 +18,25 @@ void add_speed_metrics(const ClusterStatus& status, MetricsPage& page) {
   const FarmSpeed speed = measure_farm_speed(status.receivers);
   page.add_gauge("farm_measured_capacity_hz", "Real capacity of the ready receivers.",
                  speed.find_capacity_hz().value_or(kUnknown));
-  page.add_gauge("farm_utilisation_ratio", "The frame rate over the real capacity.",
-                 speed.find_utilisation(status.frame_rate_hz).value_or(kUnknown));
+  page.add_gauge("farm_utilisation_ratio",
+                 "The frame rate over the real capacity, or the highest of the active runs.",
+                 find_max_utilisation(status).value_or(kUnknown));
+}
+
+void add_run_load_metrics(const ClusterStatus& status, MetricsPage& page) {
+  const std::vector<RunLoad> loads = list_run_loads(status);
+  const auto add_gauges = [&](std::string_view name, std::string_view help,
+                              double RunLoad::*value) {
+    for (const RunLoad& load : loads)
+      page.add_gauge(name, help, load.*value, {{"run_id", std::to_string(load.run_id)}});
+  };
+  add_gauges("run_frame_rate_hz", "The run's frames in the last second.", &RunLoad::frame_rate_hz);
+  add_gauges("run_fill_rate_hz", "The run's saves minus its releases.", &RunLoad::fill_rate_hz);
+  add_gauges("run_slots", "Slots of the run's ready receivers.", &RunLoad::slot_count);
+  add_gauges("run_free_slots", "Free slots of the run's ready receivers.",
+             &RunLoad::free_slot_count);
+  add_gauges("run_capacity_hz", "Declared capacity of the run's ready receivers.",
+             &RunLoad::capacity_hz);
 }
 
 }  // namespace
@@ -30,7 +47,9 @@ void add_measured_metrics(const ClusterStatus& status, MetricsPage& page) {
                 status.histograms.latency_s, page);
   add_histogram("frame_size_bytes", "The payload of saved frames.", status.histograms.size_bytes,
                 page);
-  if (status.leader_index == status.replica_index) add_speed_metrics(status, page);
+  if (status.leader_index != status.replica_index) return;
+  add_speed_metrics(status, page);
+  add_run_load_metrics(status, page);
 }
 
 }  // namespace tfb

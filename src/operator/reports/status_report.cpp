@@ -5,7 +5,7 @@
 #include "operator/format/enum_names.h"
 #include "operator/format/record_json.h"
 #include "operator/reports/drop_report.h"
-#include "operator/reports/farm_speed.h"
+#include "operator/reports/run_load.h"
 #include "operator/reports/waiting_report.h"
 #include "protocol/outcome_ranges.h"
 
@@ -238,9 +238,12 @@ Json describe_active_runs(const ClusterStatus& status) {
 
 Json describe_rates(const ClusterConfig& config, const ClusterStatus& status,
                     double free_slot_count) {
-  const double fill_rate_hz = status.save_rate_hz - status.release_rate_hz;
   Json time_until_full_s;
-  if (fill_rate_hz > 0) time_until_full_s = free_slot_count / fill_rate_hz;
+  for (const RunLoad& load : list_run_loads(status)) {
+    if (load.fill_rate_hz <= 0) continue;
+    const double time_s = std::min(load.free_slot_count, free_slot_count) / load.fill_rate_hz;
+    if (time_until_full_s.is_null() || time_s < time_until_full_s) time_until_full_s = time_s;
+  }
   // A full farm saves a frame for each release, so its slots are free for moments.
   const auto lacks_credit = [](const RecentDrop& drop) {
     return drop.reason == Outcome::kNoCredit && drop.age < kActiveDropTime;
@@ -256,9 +259,7 @@ Json describe_rates(const ClusterConfig& config, const ClusterStatus& status,
       {"max_frame_age_ms", to_milliseconds(status.max_frame_age)},
       {"deadline_margin_ms", to_milliseconds(config.timing.frame_deadline - status.max_frame_age)},
       {"time_until_full_s", time_until_full_s},
-      {"utilisation",
-       describe_measurement(
-           measure_farm_speed(status.receivers).find_utilisation(status.frame_rate_hz))}};
+      {"utilisation", describe_measurement(find_max_utilisation(status))}};
 }
 
 Json describe_node(const SenderSummary& sender) {

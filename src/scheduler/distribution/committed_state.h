@@ -45,6 +45,7 @@ class CommittedState {
   const ViewPublisher& get_views() const { return views_; }
   const DropMeter& get_drops() const { return drops_; }
   const RateMeter::Reading& get_rates() const { return meter_.get_reading(); }
+  const auto& get_run_rates() const { return meter_.get_run_readings(); }
   const FrameHistograms& get_histograms() const { return histograms_; }
 
  private:

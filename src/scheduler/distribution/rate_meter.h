@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/time.h"
 #include "protocol/ledger_record.h"
 
@@ -18,10 +20,13 @@ class RateMeter {
   void record_event(const LedgerEvent& event);
   void advance_time(TimePoint now);
   const Reading& get_reading() const { return reading_; }
+  // Only of the runs with an event.
+  const std::map<RunId, Reading>& get_run_readings() const { return run_readings_; }
 
  private:
   TimePoint start_time_ = kLongAgo;
-  Reading totals_;  // Counts since start_time_, not yet divided by the time.
+  std::map<RunId, Reading> totals_;  // Counts since start_time_, not yet divided by the time.
+  std::map<RunId, Reading> run_readings_;
   Reading reading_;
 };
 

@@ -1,6 +1,9 @@
 """Two runs share a cluster. See docs/operations/concurrent-runs.md."""
 
+import itertools
 import re
+import time
+from collections import defaultdict
 from contextlib import ExitStack
 
 import pytest
@@ -81,6 +84,33 @@ def test_overlaps_and_ambiguous_commands_are_refused_and_change_nothing(cluster)
     cluster.run_json("run", "stop", "--run-id", 2, "--wait")
     assert cluster.run_json("run", "report")["run_id"] == 1
     assert cluster.run_json("run", "stop", "--wait")["run"]["run_id"] == 1
+
+
+def test_filling_run_is_visible_beside_an_idle_one(cluster):
+    start_run(cluster, 1, "sender-0", "receiver-0")
+    start_run(cluster, 2, "sender-1", "receiver-[1-3]")
+    frame_ids = itertools.count()
+    urls = [f"http://{address}/metrics" for address in list_metrics_addresses(cluster)[:3]]
+
+    def shows_each_run():
+        publish_frames(cluster, "sender-0", 1, [next(frame_ids)])
+        time.sleep(0.2)
+        samples = re.findall(
+            r'tfb_run_(\w+){.*run_id="(\d)".*} (\S+)\n', "".join(map(fetch_text, urls))
+        )
+        gauges = defaultdict(
+            float, {(name, int(run_id)): float(text) for name, run_id, text in samples}
+        )
+        return (
+            gauges["frame_rate_hz", 1]
+            == gauges["fill_rate_hz", 1]
+            > gauges["frame_rate_hz", 2]
+            == 0
+            and gauges["free_slots", 1] < gauges["slots", 1] == gauges["free_slots", 2] / 3
+            and gauges["capacity_hz", 1] == pytest.approx(gauges["capacity_hz", 2] / 3)
+        )
+
+    wait_until(shows_each_run)
 
 
 def test_nodes_move_between_runs_with_equal_frame_ids(cluster):
