@@ -137,9 +137,9 @@ if(NOT TFB_SANITIZERS)
                    --slow-host-stalls 0.8 --receiver-stalls 0.05)
   # In most seeds, a backlog raises a window's share above 12.2 frames.
   add_known_issue(share_raised_by_a_backlog "P5: receiver-[0-9]+ saved 11 frames .* expected 12"
-                  --seed-count 8 --jobs 1 --max-failures 1 farm --senders 2 --receivers 70 --rate-hz
-                  14.07 --piece-bytes 10000 --declared-ratio 0 --receivers-per-link 10 --duration-s
-                  110 --stall-ms 400 --receiver-stalls 0.3 --sender-stalls 0.1)
+                  --seed 2 --seed-count 8 --jobs 1 --max-failures 1 farm --senders 2 --receivers 70
+                  --rate-hz 14.07 --piece-bytes 10000 --declared-ratio 0 --receivers-per-link 10
+                  --duration-s 110 --stall-ms 400 --receiver-stalls 0.3 --sender-stalls 0.1)
   add_test(NAME simulation_long_path
            COMMAND tfb-simulate farm --senders 8 --receivers 300 --piece-bytes 4096 --faults
                    sender-delay --duration-s 15)
