@@ -21,6 +21,6 @@ marked too. A forced recovery waits 3 s for an absent receiver, and an operator 
 A frame that the worker has acquired before that time is its first delivery. Clients of earlier releases ignore the field.
 
 **Still open:** A silent partition closes the connections only after 4 to 5 s. A `tfb retire` 3 s after the cut still gave 5 unmarked second deliveries.
-Only a lease that the log renews would close that window.
+Only a lease that the log renews would close that window. `KnownIssueSecondDeliveryIsUnmarkedJustAfterASilentPartition` is an expected failure.
 
 **Tests:** `CutOffOwnerTest`, `ViewValidityTest` and `FrameBufferTest.FrameIsAPossibleRedeliveryIfItIsAcquiredAfterTheRedeliveryTime`.

@@ -26,4 +26,4 @@ Of 14 failures in 2,000 still later seeds, all had 25 Gb/s links:
 **Failed attempt.** Predicting a retry's speed by the median of the open attempts, instead of the best later one, gave 13 failures
 instead of 14 in those 2,000 seeds. Counting from the moment of a set failure left 14 as well, after a reshuffle. Neither was kept.
 
-**Tests.** `test_goodput_and_balance.py`, as an expected failure.
+**Tests.** `test_real_size_frames_survive_tolerated_faults`, as an expected failure.

@@ -30,5 +30,5 @@ window has only the last turn, and a share near 0. Any turn of two frames then e
 [such turns](../multi-frame-turns.md), which lowers the highest loss-free rate from 4,500 to 1,800 Hz.
 
 **Tests.** `test_window_that_an_outage_nearly_fills_stays_within_the_tolerance` and
-`BalanceWindowTest.ALateTurnIsNotOneTooManyAWindowLater`. `test_goodput_and_balance.py` has an expected failure for idle
+`BalanceWindowTest.ALateTurnIsNotOneTooManyAWindowLater`. `test_long_turns_stay_within_the_bound_of_an_idle_window` is an expected failure for idle
 windows.
