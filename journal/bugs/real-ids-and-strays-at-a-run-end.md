@@ -1,6 +1,6 @@
-# Real ids and strays are confused at the end of a run (partly open)
+# Real ids and strays are confused at the end of a run
 
-**Partly open:** [the run bounds](../run-bounds.md) fixed the rows that are marked as new. A single far frame still equals a stray, and nothing marks an inferred bound.
+**Closed:** [the run bounds](../run-bounds.md) fixed the rows that are marked as new. No protocol can tell a single far frame from a stray, so [an inferred bound is marked](inferred-bounds-unmarked.md).
 Tested by `NonAdjacentFramesAfterAJumpAreInTheRun` and `test_isolated_frame_is_delivered_and_reported_outside_the_run`. What follows is the earlier state.
 
 Found by a sweep of 72,000 simulator seeds from 12,000,001. Each failure below was traced. All come from the histories that

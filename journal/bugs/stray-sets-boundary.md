@@ -1,6 +1,6 @@
-# A stray id set the boundary of a restart (partly open)
+# A stray id set the boundary of a restart
 
-**Partly open:** [the run bounds](../run-bounds.md) replace these rules; see [what remains](real-ids-and-strays-at-a-run-end.md).
+**Closed in 0.4.0:** [the run bounds](../run-bounds.md) replace these rules; see [what remains](real-ids-and-strays-at-a-run-end.md).
 Tested by `WrongIdsBeforeTheFirstFrameDoNotSetTheBoundary` and `test_single_frame_is_the_whole_run`. What follows is the earlier state.
 
 Found by an independent tester, a model, in three ways. An exclusion took effect 801, 107,000 or 10^12 frames

@@ -9,7 +9,7 @@ import time
 import pytest
 from cluster_harness import wait_until
 from frame_clients import open_producer, start_run, wait_for_outcomes
-from isolated_host import run_on_isolated_host
+from isolated_host import SigbusError, run_on_isolated_host
 from local_cluster import RECEIVERS, SENDERS, LocalCluster
 
 import tfb
@@ -105,7 +105,7 @@ def test_polling_readout_survives_the_move_of_its_buffer_on_a_full_file_system(t
     stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write gets SIGBUS")
+@pytest.mark.xfail(strict=True, raises=SigbusError, reason="the write gets SIGBUS")
 def test_writing_readout_survives_the_move_of_its_buffer_on_a_full_file_system(tmp_path):
     stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=0, writes_region=True)
 

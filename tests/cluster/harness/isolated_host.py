@@ -2,6 +2,7 @@
 
 import functools
 import multiprocessing
+import signal
 import subprocess
 import sys
 import traceback
@@ -10,6 +11,10 @@ from pathlib import Path
 from tfb_cluster.launch.isolation import run_isolated
 
 MAX_FAILURE_LENGTH = 3000  # The queue's pipe holds it without a reader.
+
+
+class SigbusError(Exception):
+    """The process of the test has ended with SIGBUS."""
 
 
 def run_on_isolated_host(test):
@@ -32,6 +37,8 @@ def run_on_isolated_host(test):
         )
         process.start()
         process.join()
+        if process.exitcode == 128 + signal.SIGBUS:
+            raise SigbusError
         assert process.exitcode == 0, (
             "see the captured stderr" if failures.empty() else failures.get()
         )
