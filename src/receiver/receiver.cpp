@@ -1,6 +1,7 @@
 #include "receiver/receiver.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -42,8 +43,17 @@ class Receiver::Implementation {
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
     assembler_.discard_parts(replica);
     validity_.set_replica_connected(replica, is_connected);
+    if (is_connected) return subscribe_to_replica(replica);
     // If the leader has seen the close, it sends a probe through the other replicas.
-    if (!is_connected) return;
+    presented_loss_positions_.erase(replica);
+    // That replica may have been alone with its restoration. The others must continue above it.
+    for (const auto& [other, loss_position] : presented_loss_positions_) {
+      if (loss_position != view_.loss_position) subscribe_to_replica(other);
+    }
+  }
+
+  void subscribe_to_replica(ReplicaIndex replica) {
+    presented_loss_positions_[replica] = view_.loss_position;
     const LogPoint point = get_latest_point();
     const NodeKnowledge knowledge{point.position, /*is_stored=*/true, point.epoch_id};
     output_.send_to_replica(replica, encode(NodeMessage{SubscribeReceiver{
@@ -405,6 +415,8 @@ class Receiver::Implementation {
 
   const ReceiverOptions options_;
   ReceiverOutput& output_;
+  // Of the view at the latest subscription, for each connected replica.
+  std::map<ReplicaIndex, LogPosition> presented_loss_positions_;
   std::set<SenderId> disconnected_senders_;
   std::set<SenderId> lost_senders_;
   std::set<SenderId> closed_senders_;

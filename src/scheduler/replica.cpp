@@ -71,6 +71,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         },
                         [&](const UnsubscribeSender&) {
                           committed_.get_stream().remove_subscriber(connection);
+                          restorer_.record_unsubscription(connection);
                           return true;
                         },
                         [&](const SubscribeReceiver& subscription) {

@@ -61,6 +61,10 @@ void ReplicaSelector::renew_subscriptions() {
   for (Link& link : links_) link.is_subscribed = false;
 }
 
+void ReplicaSelector::renew_identifications() {
+  for (Link& link : links_) link.is_identified = false;
+}
+
 void ReplicaSelector::advance_time(TimePoint now, LogPosition position,
                                    const NodeKnowledge& knowledge, Duration timeout) {
   if (now >= get_next_deadline(timeout)) current_.reset();

@@ -23,6 +23,8 @@ class ReplicaSelector {
   void record_slow_path(ReplicaIndex replica, TimePoint now);
   // Subscribes again at the next advance_time, with the position that is passed there.
   void renew_subscriptions();
+  // Presents the knowledge of the next advance_time to the replicas without a subscription too.
+  void renew_identifications();
   void advance_time(TimePoint now, LogPosition position, const NodeKnowledge& knowledge,
                     Duration timeout);
   TimePoint get_next_deadline(Duration timeout) const;

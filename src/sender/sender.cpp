@@ -108,6 +108,11 @@ class Sender::Implementation {
       return;
     }
     if (snapshot.position < position_) selector_.renew_subscriptions();
+    // The replicas of the history that this sender leaves may only be paused.
+    if (position_ != 0 &&
+        !snapshot.summary.lineage.contains_point({epoch_id_, position_}, snapshot.position)) {
+      selector_.renew_identifications();
+    }
     position_ = snapshot.position;
     epoch_id_ = epoch_id;
     ++snapshot_count_;

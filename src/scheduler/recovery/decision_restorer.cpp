@@ -27,8 +27,15 @@ static_assert(kMaxPendingEntryCount <= kMaxUncommittedEntryCount);
 void DecisionRestorer::add_node(ConnectionId connection, std::string receiver_name,
                                 LogPoint point) {
   awaited_receivers_.erase(receiver_name);
-  nodes_[connection].receiver_name = std::move(receiver_name);
+  Node& node = nodes_[connection];
+  node.receiver_name = std::move(receiver_name);
+  node.is_served_by_other_replica = false;
   record_point(connection, point);
+}
+
+void DecisionRestorer::record_unsubscription(ConnectionId connection) {
+  if (const auto node = nodes_.find(connection); node != nodes_.end())
+    node->second.is_served_by_other_replica = true;
 }
 
 void DecisionRestorer::record_point(ConnectionId connection, LogPoint point) {
@@ -135,7 +142,8 @@ bool DecisionRestorer::update_restoration(const Consensus& consensus, TimePoint 
 void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
                                     std::chrono::microseconds unix_time) {
   if (!update_restoration(consensus, now)) return;
-  if (phase_ == Phase::kCollecting && !is_awaiting_nodes(now) && now >= summary_deadline_) {
+  if (phase_ == Phase::kCollecting && !is_awaiting_nodes(now) && now >= summary_deadline_ &&
+      (is_state_incomplete(consensus) || !is_other_history_serving())) {
     if (!request_next_summary(now) && !request_sent_pieces(is_state_incomplete(consensus), now) &&
         consensus.get_uncommitted_entry_count() == 0) {
       copier_.emplace(state_);
@@ -202,6 +210,19 @@ bool DecisionRestorer::is_awaiting_nodes(TimePoint now) const {
   return now < absence_deadline_ &&
          (!awaited_receivers_.empty() ||
           std::ranges::count_if(nodes_, is_sender) < std::ssize(state_.list_run_senders()));
+}
+
+// A restoration would continue above that history, and take its nodes. Up to half of the senders
+// subscribe here although they are served, because this is their preferred replica.
+bool DecisionRestorer::is_other_history_serving() const {
+  std::size_t sender_count = 0;
+  std::size_t served_count = 0;
+  for (const auto& [connection, node] : nodes_) {
+    if (!node.receiver_name.empty()) continue;
+    ++sender_count;
+    served_count += node.is_served_by_other_replica && needs_restoration(node);
+  }
+  return served_count > 0 && 2 * served_count >= sender_count;
 }
 
 // A position beyond the last term is from no log.

@@ -23,6 +23,8 @@ class DecisionRestorer {
   void add_node(ConnectionId connection, std::string receiver_name, LogPoint point);
   void remove_node(ConnectionId connection) { nodes_.erase(connection); }
   void record_point(ConnectionId connection, LogPoint point);
+  // A sender ends its subscription only while another replica serves it.
+  void record_unsubscription(ConnectionId connection);
   // A backup of this cluster shows lost decisions also if its receiver has no journal.
   void record_claims(ConnectionId connection, std::span<const CopyClaim> claims);
   // Returns false if `part` is malformed.
@@ -44,6 +46,7 @@ class DecisionRestorer {
   struct Node {
     std::string receiver_name;
     LogPoint point;  // Empty once the log has it, or has recorded its loss.
+    bool is_served_by_other_replica = false;
     bool is_summary_requested = false;
     SummaryAssembler summary_parts;
     std::uint64_t requested_collection_id = 0;  // Of its latest SentPieceRequest.
@@ -53,6 +56,7 @@ class DecisionRestorer {
 
   void begin_collection(bool is_forced, TimePoint now);
   bool is_awaiting_nodes(TimePoint now) const;
+  bool is_other_history_serving() const;
   bool is_lost(LogPoint point) const;
   bool needs_restoration(const Node& node) const;
   void clear_handled_points();

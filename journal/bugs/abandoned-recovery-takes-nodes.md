@@ -1,0 +1,28 @@
+# An abandoned recovery took the nodes from the one that served them
+
+**Found by.** An independent tester, a model, who tried [the order of recoveries](returning-majority-ends-serving-replica.md).
+
+**Symptom.** Two forced recoveries have followed each other, and the replicas of the first return. They reach the nodes 1 s before their peers.
+
+| Result | Runs | Release 0.4.0 |
+|---|---|---|
+| The abandoned majority took the senders, so the serving replica exited, and a confirmed drain was undone | 4 of 4 | Passes |
+| An abandoned replica took only the receivers, and exited. They ignored the other recovery's lower positions, so every frame was dropped until they were restarted | 4 of 4 | Fails too |
+
+**Cause.** Any node's point that a leader lacks began a restoration, which continues above that point. A receiver follows the highest position, and a
+sender returns to its preferred replica, so the premise that a sender leaves only a replica that has stopped serving was false. A receiver presented
+its point only on a new connection, so the other recovery never learned of the higher one.
+
+**Fix.** A sender already ends its subscription when another replica serves it. While at least half of the connected senders have done that with a
+point that the log lacks, the leader does not complete a restoration, unless an operator has just forced it. They subscribe again when their replica fails.
+A sender that changes its history presents its new point to all replicas, because the former ones may only be paused.
+When a receiver loses a replica, it presents its point to the others if a restoration has changed it.
+
+| Rejected | Why |
+|---|---|
+| A served sender ignores the snapshots of another history | The receivers would still follow the higher positions, so nothing is built until the replicas meet. |
+| A receiver presents each new point at once | Two recoveries that cannot reach each other would restore above each other in turn. |
+
+**Cost.** One more subscription of each node after a restoration. The only sender of a cluster can still return to an abandoned recovery that has its preferred replica as the leader.
+
+**Tests.** `AbandonedRecoveryTest`. Both of the tester's scripts pass.
