@@ -15,6 +15,11 @@ std::atomic<int> event_descriptor = -1;
 std::atomic<unsigned> exit_timeout_s = 0;  // 0 once the alarm is set.
 std::atomic<std::uint64_t> stop_signal_count = 0;
 std::atomic<bool> has_unlogged_hangup = false;
+std::atomic<bool> is_exit_timeout_suspended = false;
+
+void handle_exit_timeout(int /*number*/) {
+  if (!is_exit_timeout_suspended) std::_Exit(EXIT_FAILURE);
+}
 
 void handle_signal(int number) {
   const int saved_errno = errno;
@@ -48,10 +53,17 @@ StopSignal::StopSignal(EventLoop& loop, std::chrono::seconds exit_timeout)
   eventfd_write(event_.get(), 1);  // For the signals from before this instance.
   std::signal(SIGTERM, handle_signal);
   std::signal(SIGINT, handle_signal);
-  std::signal(SIGALRM, [](int) { std::_Exit(EXIT_FAILURE); });
+  std::signal(SIGALRM, handle_exit_timeout);
   std::signal(SIGPIPE, SIG_IGN);
 }
 
 StopSignal::~StopSignal() { event_descriptor = -1; }
+
+ExitTimeoutSuspension::ExitTimeoutSuspension() { is_exit_timeout_suspended = true; }
+
+ExitTimeoutSuspension::~ExitTimeoutSuspension() {
+  if (stop_signal_count > 0) alarm(kExitTimeout.count());
+  is_exit_timeout_suspended = false;
+}
 
 }  // namespace tfb

@@ -26,4 +26,14 @@ class StopSignal {
   std::uint64_t signal_count_ = 0;
 };
 
+// While one exists, the exit timeout ends no process, and it begins again afterwards. For work that
+// an exit would leave without the only copy of some data. At most one exists at a time.
+class ExitTimeoutSuspension {
+ public:
+  ExitTimeoutSuspension();
+  ~ExitTimeoutSuspension();
+  ExitTimeoutSuspension(const ExitTimeoutSuspension&) = delete;
+  ExitTimeoutSuspension& operator=(const ExitTimeoutSuspension&) = delete;
+};
+
 }  // namespace tfb

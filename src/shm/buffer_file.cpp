@@ -98,9 +98,9 @@ void reserve_space(int descriptor, const std::filesystem::path& path, std::uint6
   const std::uint64_t reserved_bytes = count_reserved_bytes(descriptor);
   if (reserved_bytes >= size_bytes) return;
   const std::uint64_t available_bytes = space(path).available + reserved_bytes;
-  const int error = available_bytes < size_bytes
-                        ? ENOSPC
-                        : posix_fallocate(descriptor, 0, static_cast<off_t>(size_bytes));
+  int error = available_bytes < size_bytes ? ENOSPC : EINTR;
+  // On tmpfs, any signal interrupts the call.
+  while (error == EINTR) error = posix_fallocate(descriptor, 0, static_cast<off_t>(size_bytes));
   if (error != 0) {
     throw std::system_error(error, std::generic_category(),
                             fmt::format("{} needs {} bytes, and its file system has {} available",

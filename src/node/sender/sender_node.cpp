@@ -220,6 +220,7 @@ StopCause run_sender_node(const ClusterConfig& config, const std::string& name) 
                       .descriptor_count = context.node.settings.max_piece_count});
     const auto cause = SenderNode(context, store).run_until_stopped();
     if (cause && !store.has_deleted_files()) return *cause;
+    const ExitTimeoutSuspension suspension;  // The deleted file ends with this process.
     if (cause)
       std::this_thread::sleep_for(kFileCheckPeriod);  // A recursive deletion can finish first.
     log_error("files_deleted", {{"data_directory", context.node.data_directory.string()}});
