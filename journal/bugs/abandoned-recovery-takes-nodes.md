@@ -8,21 +8,23 @@
 |---|---|---|
 | The abandoned majority took the senders, so the serving replica exited, and a confirmed drain was undone | 4 of 4 | Passes |
 | An abandoned replica took only the receivers, and exited. They ignored the other recovery's lower positions, so every frame was dropped until they were restarted | 4 of 4 | Fails too |
+| Four abandoned replicas of five reached only the receivers. Three elections gave them the higher positions, and their views made the holders delete 5 frames' last backups | 3 of 3 | Not run |
 
 **Cause.** Any node's point that a leader lacks began a restoration, which continues above that point. A receiver follows the highest position, and a
 sender returns to its preferred replica, so the premise that a sender leaves only a replica that has stopped serving was false. A receiver presented
-its point only on a new connection, so the other recovery never learned of the higher one.
+its point only on a new connection, so the other recovery never learned of a new one.
 
 **Fix.** A sender already ends its subscription when another replica serves it. While at least half of the connected senders have done that with a
 point that the log lacks, the leader does not complete a restoration, unless an operator has just forced it. They subscribe again when their replica fails.
 A sender that changes its history presents its new point to all replicas, because the former ones may only be paused.
-When a receiver loses a replica, it presents its point to the others if a restoration has changed it.
+A receiver presents its point to all replicas after a restoration, marked as served: a log that lacks it sends no more views, and begins no
+restoration. When the receiver loses a replica, it presents the point again without that mark.
 
 | Rejected | Why |
 |---|---|
 | A served sender ignores the snapshots of another history | The receivers would still follow the higher positions, so nothing is built until the replicas meet. |
-| A receiver presents each new point at once | Two recoveries that cannot reach each other would restore above each other in turn. |
+| A receiver presents each new point without the mark | Two recoveries that cannot reach each other would restore above each other in turn. |
 
 **Cost.** One more subscription of each node after a restoration. The only sender of a cluster can still return to an abandoned recovery that has its preferred replica as the leader.
 
-**Tests.** `AbandonedRecoveryTest`. Both of the tester's scripts pass.
+**Tests.** `AbandonedRecoveryTest` and `ConnectedReplicasGetThePointThatFollowsALoss`.

@@ -268,6 +268,9 @@ struct SubscribeReceiver {
   NodeKnowledge knowledge;
   std::uint64_t process_token = 0;
   std::uint64_t sender_names_checksum = 0;  // Of its cluster file; see compute_names_checksum.
+  // The point is from a replica that is still connected. A log that lacks it sends no view, and
+  // begins no restoration.
+  bool is_served = false;
 };
 
 // Before a recovery, the replicas ask each node for the highest position that it has seen.

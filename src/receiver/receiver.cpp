@@ -43,22 +43,23 @@ class Receiver::Implementation {
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
     assembler_.discard_parts(replica);
     validity_.set_replica_connected(replica, is_connected);
-    if (is_connected) return subscribe_to_replica(replica);
+    if (is_connected) return subscribe_to_replica(replica, /*is_served=*/false);
     // If the leader has seen the close, it sends a probe through the other replicas.
-    presented_loss_positions_.erase(replica);
+    subscriptions_.erase(replica);
     // That replica may have been alone with its restoration. The others must continue above it.
-    for (const auto& [other, loss_position] : presented_loss_positions_) {
-      if (loss_position != view_.loss_position) subscribe_to_replica(other);
+    for (const auto& [other, subscription] : subscriptions_) {
+      if (subscription.is_served) subscribe_to_replica(other, /*is_served=*/false);
     }
   }
 
-  void subscribe_to_replica(ReplicaIndex replica) {
-    presented_loss_positions_[replica] = view_.loss_position;
+  void subscribe_to_replica(ReplicaIndex replica, bool is_served) {
     const LogPoint point = get_latest_point();
+    subscriptions_[replica] = {std::max(point.position, view_.loss_position), is_served};
     const NodeKnowledge knowledge{point.position, /*is_stored=*/true, point.epoch_id};
-    output_.send_to_replica(replica, encode(NodeMessage{SubscribeReceiver{
-                                         options_.profile.name, knowledge, options_.process_token,
-                                         compute_names_checksum(options_.sender_names)}}));
+    output_.send_to_replica(
+        replica, encode(NodeMessage{
+                     SubscribeReceiver{options_.profile.name, knowledge, options_.process_token,
+                                       compute_names_checksum(options_.sender_names), is_served}}));
     report_time_ = kLongAgo;
   }
 
@@ -86,6 +87,11 @@ class Receiver::Implementation {
                               next.probe_position != view_.probe_position;
     const bool has_predecessor = view_.incarnation != Incarnation{} && !view_.is_retired;
     view_ = std::move(next);
+    // A replica checks the point only at a subscription, and may be of the history before the loss.
+    for (const auto& [replica, subscription] : subscriptions_) {
+      if (view_.loss_position > subscription.position)
+        subscribe_to_replica(replica, /*is_served=*/true);
+    }
     // The journal keeps the token of format version 3 if a recovery loses the log's.
     if (view_.copy_token == 0) view_.copy_token = journal_.get_record().copy_token;
     if (view_.incarnation != Incarnation{} &&
@@ -282,6 +288,11 @@ class Receiver::Implementation {
  private:
   friend class Receiver;
 
+  struct Subscription {
+    LogPosition position = 0;
+    bool is_served = false;  // As in SubscribeReceiver.
+  };
+
   // A process journals no view before its registration, but accepts no lower position after one.
   // So a log that has lost that view must continue above it.
   LogPoint get_latest_point() const {
@@ -415,8 +426,7 @@ class Receiver::Implementation {
 
   const ReceiverOptions options_;
   ReceiverOutput& output_;
-  // Of the view at the latest subscription, for each connected replica.
-  std::map<ReplicaIndex, LogPosition> presented_loss_positions_;
+  std::map<ReplicaIndex, Subscription> subscriptions_;  // The latest of each connected replica.
   std::set<SenderId> disconnected_senders_;
   std::set<SenderId> lost_senders_;
   std::set<SenderId> closed_senders_;

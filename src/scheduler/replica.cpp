@@ -78,8 +78,10 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           committed_.get_views().add_subscriber(connection, subscription);
                           process_tokens_[connection] = subscription.process_token;
                           survey_.add_receiver(connection, subscription.name, now);
-                          restorer_.add_node(connection, subscription.name,
-                                             subscription.knowledge.get_point());
+                          if (!subscription.is_served) {
+                            restorer_.add_node(connection, subscription.name,
+                                               subscription.knowledge.get_point());
+                          }
                           return true;
                         },
                         [&](const KnownPosition& answer) {

@@ -330,8 +330,26 @@ void move_file_ranges(const MappedFile& file, std::span<const ByteView> ranges, 
         begin = page.data() + page.size();
       }
       free_range(file, begin, position + part.size());
-      write_at_offset(destination, offset, part);
+      repeat_restoration_step([&] { write_at_offset(destination, offset, part); });
     }
+  }
+}
+
+// After an error, the content is in `deleted_file` again.
+void move_sparse_buffer(const MappedFile& deleted_file, std::span<const ByteView> ranges) {
+  std::optional<MappedFile> moved_file;
+  try {
+    create_file_atomically(deleted_file.get_path(), [&](int descriptor, const auto& path) {
+      resize_file(path, deleted_file.get_bytes().size());
+      moved_file.emplace(path, O_RDWR, PROT_READ);
+      move_file_ranges(deleted_file, ranges, descriptor);
+    });
+  } catch (const std::exception&) {
+    if (moved_file && is_file_deleted(moved_file->get_descriptor(), deleted_file.get_path())) {
+      move_file_ranges(*moved_file, list_restored_ranges(*moved_file, PieceLayout(*moved_file)),
+                       deleted_file.get_descriptor());
+    }
+    throw;
   }
 }
 
@@ -341,11 +359,18 @@ void restore_sparse_buffer(const MappedFile& deleted_file, const PieceLayout& la
   const bool is_renamed = has_link(deleted_file);
   if (!is_renamed) wait_for_clients(is_in_use);
   const std::vector<ByteView> ranges = list_restored_ranges(deleted_file, layout);
-  const bool is_copied = is_renamed || (is_in_use() && !is_restoration_blocked(deleted_file));
-  create_file_atomically(deleted_file.get_path(), [&](int descriptor, const auto& path) {
-    resize_file(path, deleted_file.get_bytes().size());
-    (is_copied ? copy_file_ranges : move_file_ranges)(deleted_file, ranges, descriptor);
-  });
+  if (is_renamed || (is_in_use() && !is_restoration_blocked(deleted_file))) {
+    try {
+      return create_file_atomically(deleted_file.get_path(), [&](int descriptor, const auto& path) {
+        resize_file(path, deleted_file.get_bytes().size());
+        copy_file_ranges(deleted_file, ranges, descriptor);
+      });
+    } catch (const std::system_error& error) {
+      // Another sender's copy may have taken the space, and would do so at each repetition.
+      if (is_renamed || error.code() != std::errc::no_space_on_device) throw;
+    }
+  }
+  move_sparse_buffer(deleted_file, ranges);
 }
 
 }  // namespace
@@ -411,6 +436,18 @@ bool is_restoration_blocked(const MappedFile& deleted_file) {
   for (const ByteView range : list_restored_ranges(deleted_file, PieceLayout(deleted_file)))
     size_bytes += round_up(range.size(), kPageBytes);
   return size_bytes > get_available_bytes(deleted_file);
+}
+
+void repeat_restoration_step(const std::function<void()>& step) {
+  constexpr Duration kRetryPeriod = 200ms;
+  for (std::string logged_error;; std::this_thread::sleep_for(kRetryPeriod)) {
+    try {
+      return step();
+    } catch (const std::system_error& error) {
+      if (std::exchange(logged_error, error.what()) != error.what())
+        log_error("restoration_failed", {{"error", logged_error}});
+    }
+  }
 }
 
 void restore_piece_buffer(const MappedFile& deleted_file) {

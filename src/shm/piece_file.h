@@ -1,6 +1,7 @@
 // Operations of a sender on its piece buffer as a whole.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "protocol/ids.h"
@@ -39,5 +40,8 @@ bool is_restoration_blocked(const MappedFile& deleted_file);
 // Creates a deleted buffer again, with its unreleased pieces. If is_restoration_blocked, the
 // readout's mapping loses its content.
 void restore_piece_buffer(const MappedFile& deleted_file);
+
+// Repeats `step` while it throws std::system_error: an exit would lose a deleted file's pieces.
+void repeat_restoration_step(const std::function<void()>& step);
 
 }  // namespace tfb

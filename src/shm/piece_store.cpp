@@ -290,10 +290,15 @@ class PieceStore::Implementation {
     return file_.is_deleted() || state_file.is_deleted() || notifier_.is_deleted();
   }
 
-  // A file that has taken the name of a deleted one may belong to another process.
   void restore_deleted_files() {
     if (file_.is_deleted()) announce_replacement(file_);
     notifier_.send_signal();
+    if (find_unreleased_pieces(layout_).empty()) return write_missing_files();
+    repeat_restoration_step([this] { write_missing_files(); });
+  }
+
+  // A file that has taken the name of a deleted one may belong to another process.
+  void write_missing_files() {
     const std::filesystem::path directory = file_.get_path().parent_path();
     create_synced_directories(directory);
     if (!exists(directory / StateFile::kName)) {

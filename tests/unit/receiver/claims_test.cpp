@@ -382,6 +382,16 @@ TEST_F(ReceiverClaimsTest, SubscriptionPresentsAViewThatPrecedesTheRegistration)
   EXPECT_EQ(output_.subscribed_point, point);
 }
 
+// The replicas of the former history would otherwise send views that lack the later copies.
+TEST_F(ReceiverClaimsTest, ConnectedReplicasGetThePointThatFollowsALoss) {
+  build_frame();
+  receiver_->set_replica_connected(0, true);
+  view_.epoch_id = EpochId{2};
+  view_.loss_position = view_.position += 1000;
+  receive_view({});
+  EXPECT_EQ(output_.subscribed_point, (LogPoint{view_.epoch_id, view_.position}));
+}
+
 TEST_F(ReceiverClaimsTest, ClaimedBackupIsServedOnlyWhileListedAndDeletedAfterItsRelease) {
   lose_backup();
   ASSERT_THAT(output_.report.claims, SizeIs(1));
