@@ -1,4 +1,4 @@
-# An abandoned recovery took the nodes from the one that served them
+# An abandoned recovery took the nodes from the one that served them (partly open)
 
 **Found by.** An independent tester, a model, who tried [the order of recoveries](returning-majority-ends-serving-replica.md).
 
@@ -25,6 +25,14 @@ restoration. When the receiver loses a replica, it presents the point again with
 | A served sender ignores the snapshots of another history | The receivers would still follow the higher positions, so nothing is built until the replicas meet. |
 | A receiver presents each new point without the mark | Two recoveries that cannot reach each other would restore above each other in turn. |
 
-**Cost.** One more subscription of each node after a restoration. The only sender of a cluster can still return to an abandoned recovery that has its preferred replica as the leader.
+**Cost.** One more subscription of each node after a restoration.
 
-**Tests.** `AbandonedRecoveryTest` and `ConnectedReplicasGetThePointThatFollowsALoss`.
+**Open.** Only a served sender shows that another recovery is in use.
+
+- Abandoned replicas that reach no sender restore above the point that a receiver presents on a new connection, as after a replica's restart, and the receivers follow
+  them. They delivered 5 frames from their backups, of which the surviving log never learned: its frames waited for `holders`, and its report stayed incomplete. That showed
+  in 2 of 2 runs with the fix, and in release 0.4.0. The abandoned majority need not have been forced itself.
+- The only sender of a cluster can return to an abandoned recovery that has its preferred replica as the leader: 2 of 18 random runs.
+
+**Tests.** `AbandonedRecoveryTest` and `ConnectedReplicasGetThePointThatFollowsALoss`. `KnownIssueOneThatReachesNoSenderTakesTheReceivers` is an
+expected failure for the first open case: once the receivers have followed, the serving recovery builds no frame.

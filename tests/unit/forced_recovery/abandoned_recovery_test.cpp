@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "recovery/forking_cluster.h"
@@ -71,6 +72,36 @@ TEST_F(AbandonedRecoveryTest, ServingRecoveryContinuesAboveTheViewsOfOneThatHasE
   replicas_[1].kill_process();
   cluster_.environment.run_for(5s);
   EXPECT_EQ(count_recorded_losses(replicas_[2]), 2);
+}
+
+// An expected failure: no sender shows the abandoned replicas that another recovery serves.
+TEST_F(AbandonedRecoveryTest, KnownIssueOneThatReachesNoSenderTakesTheReceivers) {
+  HostSet senders;
+  for (const ForkingSender& sender : cluster_.senders) senders.insert(&sender);
+  block_paths(senders, {&replicas_[0], &replicas_[1]});
+  force_last_replica();
+  // The next processes present their points to all replicas.
+  for (ForkingReceiver& receiver : cluster_.receivers) {
+    receiver.kill_process();
+    receiver.start_process();
+  }
+  const auto result = std::make_shared<std::optional<CommandResult>>();
+  const StartRunRequest request{.first_frame_id = 0, .allow_unready_receivers = true};
+  replicas_[2].submit_command({"start", request}, result);
+  cluster_.environment.run_for(3s);
+  ASSERT_TRUE(result->has_value());
+  const RunId run_id = result->value().run.run_id;
+  const auto build_frame = [&](FrameId frame_id) {
+    cluster_.publish_frame({run_id, frame_id}, frame_id);
+    cluster_.environment.run_for(3s);
+    return cluster_.checker.frames.at(frame_id).delivery_count;
+  };
+  ASSERT_EQ(build_frame(0), 1);
+
+  resume_abandoned_replicas();
+  const auto delivery_count = build_frame(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivery_count, 1), "delivery_count");
+  EXPECT_GE(count_recorded_losses(replicas_[0]), 1);
 }
 
 }  // namespace
