@@ -1,5 +1,7 @@
 #include "operator/diagnosis/diagnosis.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "consensus/membership.h"
 #include "history_fixture.h"
 #include "ledger/archive.h"
@@ -65,6 +67,16 @@ TEST_F(DiagnosisTest, ABriefSilenceDoesNotShareTheBlameForDrops) {
   add_drop(11700ms, Outcome::kSchedulerUnavailable, {SenderId{2}});
   expect_members(find_faults(12s)[0], R"({"nodes": ["s2"], "drop_count": 5})");
   expect_members(find_faults(12s)[1], R"({"nodes": ["s0"], "is_active": false})");
+}
+
+// An expected failure: the run report counts these seven frames as `unknown`.
+TEST_F(DiagnosisTest, KnownIssueSavedFramesWithAnUnknownResultHaveNoCost) {
+  add_event(10s, FrameRecordsLost{1, {100, 106}, Outcome::kSaved});
+  const Json findings = find_faults(11s);
+  ASSERT_EQ(findings.size(), 1);
+  expect_members(findings[0], R"({"cause": "decisions_lost"})");
+  EXPECT_NONFATAL_FAILURE(expect_members(findings[0], R"({"unreconstructed_count": 7})"),
+                          "unreconstructed_count");
 }
 
 TEST_F(DiagnosisTest, AQuickSenderRestartIsFound) {
