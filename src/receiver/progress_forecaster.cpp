@@ -86,10 +86,15 @@ bool ProgressForecaster::check_progress(const std::vector<SlotReport>& slots, Ti
 void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, TimePoint now) {
   std::uint64_t new_bytes = 0;
   std::uint64_t pending_bytes = 0;
+  std::map<AttemptId, const SlotReport*> slots_by_attempt;
+  for (const SlotReport& slot : slots) {
+    if (attempts_.contains(slot.attempt)) slots_by_attempt.emplace(slot.attempt, &slot);
+  }
   for (auto& [id, attempt] : attempts_) {
-    const auto slot = std::ranges::find(slots, id, &SlotReport::attempt);
-    if (slot == slots.end() || slot->status != SlotStatus::kBuilding) attempt.check_time = kNever;
-    if (slot == slots.end()) continue;
+    const auto entry = slots_by_attempt.find(id);
+    const SlotReport* slot = entry != slots_by_attempt.end() ? entry->second : nullptr;
+    if (slot == nullptr || slot->status != SlotStatus::kBuilding) attempt.check_time = kNever;
+    if (slot == nullptr) continue;
     const std::size_t missing_count = slot->missing_senders.size();
     const bool is_complete =
         attempt.is_copy ? slot->status != SlotStatus::kBuilding : missing_count == 0;

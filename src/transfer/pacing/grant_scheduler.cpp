@@ -1,5 +1,7 @@
 #include "transfer/pacing/grant_scheduler.h"
 
+#include <bit>
+
 #include "base/transport_tuning.h"
 
 namespace tfb {
@@ -173,7 +175,7 @@ std::vector<SenderId> GrantScheduler::list_overdue_senders(AttemptId attempt, Ti
       group.extent.is_packed() && !group.has_grant ? group.interval.end : kLongAgo;
   if (now < first_due_time + kOverdueDelay) return senders;
   for (std::size_t index = 0; index < group.pieces.size(); ++index) {
-    if (get_overdue_time(group, *frame, index) > now) continue;
+    if (!is_piece_overdue(group, *frame, index, now)) continue;
     senders.push_back(frame->get_assembly().senders[index]);
   }
   return senders;
@@ -217,7 +219,7 @@ bool GrantScheduler::is_overdue(AttemptId attempt, SenderId sender_id, TimePoint
   const std::vector<SenderId>& senders = frame->get_assembly().senders;
   const std::size_t index = std::ranges::lower_bound(senders, sender_id) - senders.begin();
   return frame->get_piece_progress(index).received_bytes > 0 ||
-         get_overdue_time(groups_[group_index], *frame, index) <= now;
+         is_piece_overdue(groups_[group_index], *frame, index, now);
 }
 
 Duration GrantScheduler::get_min_idle_time() const {
@@ -235,19 +237,42 @@ Duration GrantScheduler::get_min_idle_time() const {
   return compute_link_time(byte_count, estimator_.get_bytes_per_s());
 }
 
-TimePoint GrantScheduler::get_next_overdue_time(TimePoint now) const {
-  TimePoint next_time = kNever;
+// A connection carries its pieces one after another, so the input for earlier frames counts too.
+void GrantScheduler::visit_overdue_times(const auto& visit) const {
+  constexpr std::size_t kInlineSenderCount = 256;
+  boost::container::small_vector<TimePoint, kInlineSenderCount> input_times;  // By SenderId.
   for (const Group& group : groups_) {
-    for (std::size_t index = 0; index < group.pieces.size(); ++index) {
-      const TimePoint time = get_overdue_time(group, group.get_last_frame(), index);
-      if (time > now) next_time = std::min(next_time, time);
+    const std::vector<SenderId>& senders = group.get_last_frame().get_assembly().senders;
+    if (!senders.empty() && to_integer(senders.back()) >= input_times.size())
+      input_times.resize(to_integer(senders.back()) + std::size_t{1}, kLongAgo);
+    for (std::size_t index = 0; index < senders.size(); ++index) {
+      TimePoint& input_time = input_times[to_integer(senders[index])];
+      input_time = std::max(input_time, group.get_input_time(senders[index]));
+      visit(group, index,
+            std::max(get_min_overdue_time(group, group.get_last_frame(), index),
+                     input_time + kOverdueDelay));
     }
   }
+}
+
+TimePoint GrantScheduler::get_next_overdue_time(TimePoint now) const {
+  TimePoint next_time = kNever;
+  visit_overdue_times([&](const Group& /*group*/, std::size_t /*index*/, TimePoint time) {
+    if (time > now) next_time = std::min(next_time, time);
+  });
   return next_time;
 }
 
 std::pair<std::size_t, const FrameAssembly*> GrantScheduler::find_frame(AttemptId attempt) const {
-  for (std::size_t index = 0; index < groups_.size(); ++index) {
+  // The attempts usually ascend, so the search begins at the group that then has it.
+  std::size_t first_index = 0;
+  for (std::size_t step = std::bit_floor(groups_.size()); step > 0; step /= 2) {
+    if (first_index + step < groups_.size() &&
+        groups_[first_index + step].frames.front()->get_assembly().attempt <= attempt)
+      first_index += step;
+  }
+  for (std::size_t count = 0; count < groups_.size(); ++count) {
+    const std::size_t index = (first_index + count) % groups_.size();
     if (!groups_[index].extent.contains_attempt(attempt)) continue;
     for (const FrameAssembly* frame : groups_[index].frames) {
       if (frame->get_assembly().attempt == attempt) return {index, frame};
@@ -285,8 +310,8 @@ TimePoint GrantScheduler::get_scheduled_time(const Group& group, std::size_t ind
   return group.interval.start + schedule.get_due_delay(progress.received_bytes);
 }
 
-TimePoint GrantScheduler::get_overdue_time(const Group& group, const FrameAssembly& frame,
-                                           std::size_t index) const {
+TimePoint GrantScheduler::get_min_overdue_time(const Group& group, const FrameAssembly& frame,
+                                               std::size_t index) const {
   const PieceProgress& progress = frame.get_piece_progress(index);
   if (progress.is_complete) return kNever;
   const Piece& piece = group.pieces[index];
@@ -295,18 +320,17 @@ TimePoint GrantScheduler::get_overdue_time(const Group& group, const FrameAssemb
   const Duration round_trip = get_round_trip(frame.get_assembly().senders[index]);
   const TimePoint due_time = is_granted ? piece.grant_time + estimator_.get_round_trip(round_trip)
                                         : get_scheduled_time(group, index) + round_trip;
-  return std::max(due_time, get_input_time(group, index)) + kOverdueDelay;
+  return std::max(due_time, piece.earlier_input_time) + kOverdueDelay;
 }
 
-// A connection carries its pieces one after another, so those of earlier frames count too.
-TimePoint GrantScheduler::get_input_time(const Group& group, std::size_t index) const {
+// The oldest groups get the input, so the search ends early unless the sender has stalled.
+bool GrantScheduler::is_piece_overdue(const Group& group, const FrameAssembly& frame,
+                                      std::size_t index, TimePoint now) const {
   const SenderId sender_id = group.get_last_frame().get_assembly().senders[index];
-  TimePoint input_time = group.pieces[index].earlier_input_time;
-  for (const Group* other = groups_.data(); other <= &group; ++other) {
-    input_time = std::max({input_time, other->frames.front()->get_input_time(sender_id),
-                           other->get_last_frame().get_input_time(sender_id)});
-  }
-  return input_time;
+  return get_min_overdue_time(group, frame, index) <= now &&
+         std::none_of(groups_.data(), &group + 1, [&](const Group& other) {
+           return other.get_input_time(sender_id) + kOverdueDelay > now;
+         });
 }
 
 // Granted and not yet received. Until its header arrives, a piece is taken to have the mean size.
@@ -324,15 +348,11 @@ std::uint64_t GrantScheduler::get_outstanding_bytes(const Group& group, std::siz
 // An overdue piece does not count, so that a paused sender does not hold the window.
 double GrantScheduler::count_bytes_in_flight(TimePoint now) const {
   double byte_count = 0;
-  for (const Group& group : groups_) {
-    for (std::size_t index = 0; index < group.pieces.size(); ++index) {
-      const TimePoint overdue_time = get_overdue_time(group, group.get_last_frame(), index);
-      if (overdue_time > now && overdue_time != kNever) {
-        byte_count += static_cast<double>(get_outstanding_bytes(group, index)) /
-                      get_window_factor(group, index);
-      }
-    }
-  }
+  visit_overdue_times([&](const Group& group, std::size_t index, TimePoint overdue_time) {
+    if (overdue_time <= now || overdue_time == kNever) return;
+    byte_count +=
+        static_cast<double>(get_outstanding_bytes(group, index)) / get_window_factor(group, index);
+  });
   return byte_count;
 }
 

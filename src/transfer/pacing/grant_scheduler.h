@@ -68,6 +68,11 @@ class GrantScheduler {
     // A connection delivers the pieces of this frame last, so it shows the group's progress.
     const FrameAssembly& get_last_frame() const { return *frames.back(); }
 
+    TimePoint get_input_time(SenderId sender_id) const {
+      return std::max(frames.front()->get_input_time(sender_id),
+                      frames.back()->get_input_time(sender_id));
+    }
+
     FrameGroup extent;
     boost::container::small_vector<const FrameAssembly*, 1> frames;  // Not removed; never empty.
     WireInterval interval;
@@ -99,9 +104,13 @@ class GrantScheduler {
   // How many times the window of the piece's path exceeds that of a path without delay.
   double get_window_factor(const Group& group, std::size_t index) const;
   TimePoint get_scheduled_time(const Group& group, std::size_t index) const;
-  TimePoint get_overdue_time(const Group& group, const FrameAssembly& frame,
-                             std::size_t index) const;
-  TimePoint get_input_time(const Group& group, std::size_t index) const;
+  // It disregards the input for this and earlier groups, which can only delay it.
+  TimePoint get_min_overdue_time(const Group& group, const FrameAssembly& frame,
+                                 std::size_t index) const;
+  bool is_piece_overdue(const Group& group, const FrameAssembly& frame, std::size_t index,
+                        TimePoint now) const;
+  // Calls visit(group, index, overdue_time) for each piece of each group's last frame.
+  void visit_overdue_times(const auto& visit) const;
   static std::uint64_t get_outstanding_bytes(const Group& group, std::size_t index);
   double count_bytes_in_flight(TimePoint now) const;
   bool is_behind_earlier_piece(const Group& group, SenderId sender_id, TimePoint now) const;

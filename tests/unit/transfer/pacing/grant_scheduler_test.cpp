@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <ctime>
 #include <deque>
+#include <limits>
 
 #include "base/transport_tuning.h"
 
@@ -140,6 +142,44 @@ TEST_F(GrantRoundTripTest, KnownIssueGrantsLeaveALinkIdleUntilItsGrownPathsAreMe
   const double utilization = measure_link_utilization(30ms);
   EXPECT_GT(utilization, 0.87);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(utilization, 0.9), "utilization");
+}
+
+TEST(RefetchQueueTest, KnownIssueNewFrameIsDueOnlyAfterAllRefetchedOnes) {
+  const auto is_due_in_time = [](std::uint64_t refetch_count) {
+    GrantScheduler scheduler(ReceiverLink{1'000'000'000, 64'000, 1});
+    std::deque<FrameAssembly> frames;
+    for (std::uint64_t index = 0; index <= refetch_count; ++index) {
+      Assembly assembly{.attempt = AttemptId{index + 1},
+                        .key = {1, index},
+                        .frame_bytes = 2'000'000,
+                        .senders = {SenderId{0}}};
+      assembly.is_saved = index < refetch_count;
+      scheduler.add_frame(frames.emplace_back(assembly), kGrantStart);
+    }
+    return !scheduler.list_overdue_senders(AttemptId{refetch_count + 1}, kGrantStart + 2s).empty();
+  };
+  EXPECT_TRUE(is_due_in_time(100));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_due_in_time(1500)), "is_due_in_time");
+}
+
+// In CPU time, so that other processes do not count. Linear gives a factor of 16, quadratic 256.
+TEST_F(GrantSchedulerTest, CostOfAReportIsLinearInTheOpenFrames) {
+  const auto measure_report = [&](std::size_t frame_count) {
+    while (frames_.size() < frame_count) add_frame();
+    const TimePoint time = now_ + 24h;
+    for (std::uint32_t id = 0; id < kSenderCount; ++id)
+      frames_.front().record_progress(SenderId(id), 1, time);
+    std::clock_t min_cost = std::numeric_limits<std::clock_t>::max();
+    for (int repetition = 0; repetition < 5; ++repetition) {
+      const std::clock_t start = std::clock();
+      for (const FrameAssembly& frame : frames_) scheduler_.get_progress(frame, time);
+      scheduler_.get_next_overdue_time(time);
+      min_cost = std::min(min_cost, std::clock() - start);
+    }
+    return min_cost;
+  };
+  const std::clock_t small_cost = measure_report(250);
+  EXPECT_LT(measure_report(4000), 80 * small_cost);
 }
 
 TEST_F(GrantSchedulerTest, CountsLossesThatAreReportedAfterTheirFrame) {
