@@ -64,6 +64,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 ## Consensus and recovery
 
 - [consensus-elections](consensus-elections.md): Election timers.
+- [election-chains](election-chains.md): Why short terms save nothing, and how long followers wait for a stalling leader.
 - [consensus-log-file](consensus-log-file.md): The consensus log on disk.
 - [consensus-recovery](consensus-recovery.md): Replicas that return with an old or empty disk.
 - [restart-record](restart-record.md): Restarting a replica under its own id.

@@ -58,11 +58,11 @@ Clients and kernels ran on, and the checker was not told. Runs with one seed hav
   the late ones were recorded at a median of 1.7 to 1.9 s, and their outcomes still had to pass stalling replicas and senders.
 - **Chains of elections stop the assignments.** In run 5, 483 of the 522 drops came within 2.5 s after an election, and run 7 dropped nothing. The longest gap without an assignment
   was 1.14 s in run 5 and 1.76 s in run 8, although a majority ran for 0.72 and 1.29 s of them. In the latter, three leaders in a row assigned nothing, while over 500 complete frames collected and 7 attempts were open.
-  The old source has gaps of up to 1 s in run 6. We did not find what a new leader waits for. One lead is its wait for the receivers' answers in `FrameAssigner::assign_frames`, which starts again in each term.
+  The old source has gaps of up to 1 s in run 6. A new leader [waits for a status from every sender](election-chains.md).
 - **A starved sender host is named.** From 67 to 75 s of run 8, one lost 2.6 to 3.6 cores, got 0.6, and its paths took up to 587 ms. The ledger has 1,776 drops from 68 to 76 s.
   1,586 of them name only that host's senders, for `cpu`, and 188 are `scheduler_unavailable`. Run 9's drops began with a starved sender host too, and blamed mostly links and reachability.
 - **A due turn can wait for seconds.** In run 7, a receiver lost attempts at 78.0 and 78.6 s, and got the next at 82.2 s, although its host ran for three quarters of that time.
-  It saved 13 frames for a share of 15.14. We did not trace which rule held the turn.
+  It saved 13 frames for a share of 15.14. [Early assignments avoided it](bugs/turn-avoided-by-early-assignments.md).
 - **Two long attempts use up a frame's time.** Run 7's late frame lost its first attempt after 0.75 s, and its second took 0.6 s.
 - **One attempt was never revoked.** In run 5, it stayed for 1.55 s on a host with two stolen cores, until its frame was dropped.
 

@@ -221,7 +221,7 @@ class Consensus::Implementation : public RaftTransport {
   void update_election_timer(MessageHeader header) {
     // A replica that does not stall would lead better.
     header.stall_time =
-        std::min(header.stall_time, kLeaderLoadFactor * stall_meter_.get_estimate());
+        std::min(header.stall_time, kLeaderLoadFactor * stall_meter_.get_tolerated_stall());
     election_timer_.record_message(header, get_term());
   }
 
@@ -476,7 +476,7 @@ class Consensus::Implementation : public RaftTransport {
                                raft_->is_leader(),
                                peers_.is_receiving_from(peer),
                                get_busy_time(),
-                               std::min(stall_meter_.get_estimate(), kMaxBusyTime)};
+                               std::min(stall_meter_.get_tolerated_stall(), kMaxBusyTime)};
     Bytes message = encode(header);  // A ConsensusMessage, without a copy of the body.
     append_encoded(body, message);
     output_.send_consensus_message(peer.index, message);

@@ -31,7 +31,8 @@ void PeerTable::record_header(ReplicaIndex index, const MessageHeader& header) {
   PeerReplica& peer = get_peer(index);
   peer.last_header = header;
   peer.receive_time = clock_.get_time();
-  peer.stall_time = header.stall_time;
+  // Only the campaign waits longer. These timeouts precede it if a link fails in one direction.
+  peer.stall_time = std::min(header.stall_time, kIdlePeriodFactor * election_timeout_);
   if (header.is_receiving) peer.contact_time = peer.receive_time;
 }
 

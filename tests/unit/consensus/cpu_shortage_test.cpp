@@ -41,6 +41,23 @@ TEST_P(CpuShortageTest, LeaderKeepsItsTerm) {
   }
 }
 
+TEST_P(CpuShortageTest, RecurringLongStallsOfEveryReplicaCauseNoElection) {
+  SimulatedCluster cluster({.replica_count = GetParam()});
+  ASSERT_TRUE(cluster.run_until_healthy());
+  const auto stall_in_turn = [&](std::uint32_t round_count) {
+    for (std::uint32_t index = 0; index < round_count * GetParam(); ++index) {
+      cluster.get_replica(index % GetParam()).pause_process(250ms);
+      cluster.run_for(300ms);
+    }
+  };
+  stall_in_turn(2);
+  const std::size_t election_count = cluster.get_election_count();
+  stall_in_turn(5);
+  EXPECT_EQ(cluster.get_election_count(), election_count);
+  const Timing timing;
+  EXPECT_LT(measure_failover(cluster), timing.drop_margin + 2 * timing.election_timeout);
+}
+
 TEST_P(CpuShortageTest, LeaderThatStallsAloneIsReplaced) {
   SimulatedCluster cluster({.replica_count = GetParam()});
   ASSERT_TRUE(cluster.run_until_healthy());
