@@ -26,7 +26,7 @@ after a late turn, and an exception for the turns of a crowded host. A stall of 
 | A receiver that is down, restarted, out of service or full forfeits its turns as before | P5 excludes it. `BalanceWindow` also leaves it out of the load, as the checker does |
 | It makes up one turn in 2 s, and gets up to four times its rate while it is over 1.5 s late | A host that runs for 30% of the time needs over three times its rate |
 | In any 2 s, it gets at most 1.5 turns above its share | Dense stalls are made up in full, and one long stall gives no burst |
-| The attempt of a turn that is over 1.5 s late is revoked only at half the drop age | Its loss would cost the share. A receiver that has saved nothing, or has lost two such attempts in a row, keeps the ordinary timeout |
+| The attempt of a turn that is over 1.5 s late is revoked only at half the drop age | Its loss would cost the share. A receiver that has saved nothing, [reports missing senders](bugs/attempts-kept-on-cut-receivers.md), or has lost two such attempts in a row, keeps the ordinary timeout |
 | A turn that would be one too many for a window waits for as long as that lasts | It stays due meanwhile |
 | The attempts that one silence ends are one failure, and a save ends the wait for retransmissions | Five attempts in one stall gave a backoff of 810 ms, which outlasted the next period in which the host ran |
 

@@ -140,6 +140,11 @@ if(NOT TFB_SANITIZERS)
                   --seed 2 --seed-count 8 --jobs 1 --max-failures 1 farm --senders 2 --receivers 70
                   --rate-hz 14.07 --piece-bytes 10000 --declared-ratio 0 --receivers-per-link 10
                   --duration-s 110 --stall-ms 400 --receiver-stalls 0.3 --sender-stalls 0.1)
+  # Attempts are revoked before they can pass a host's delayed data paths.
+  add_known_issue(share_behind_delayed_data_paths "P5: receiver-[0-9]+ saved" --seed 2 farm
+                  --senders 2 --receivers 70 --rate-hz 22.1 --piece-bytes 10000 --declared-ratio 0
+                  --receivers-per-link 10 --duration-s 110 --stall-ms 250 --host-delays 5
+                  --receiver-stalls 0.05)
   add_test(NAME simulation_long_path
            COMMAND tfb-simulate farm --senders 8 --receivers 300 --piece-bytes 4096 --faults
                    sender-delay --duration-s 15)

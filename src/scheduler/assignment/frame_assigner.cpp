@@ -15,6 +15,11 @@ constexpr double kPacedRateFactor = 2;
 constexpr std::size_t kMaxStepFrameCount = 512;
 constexpr std::size_t kMaxShedCount = 4096;
 
+bool is_frame_old(const PolicyContext& context, FrameKey key, TimePoint now) {
+  return context.tracker.get_age(key, now) >
+         scale_duration(context.timing.get_drop_age(), kSlackShare);
+}
+
 }  // namespace
 
 FrameAssigner::FrameAssigner(const PolicyContext& context, const Parts& parts,
@@ -97,11 +102,16 @@ bool FrameAssigner::is_blocked(FrameId frame_id, const FrameTracker::Frame& fram
 }
 
 // A sender that is only silent may be overloaded, so these attempts must fit in the window. They
-// form no groups. After an election, and while many senders are silent, the statuses are just late.
+// form no groups. While many senders are silent, they may wait for a resource that they share.
 bool FrameAssigner::can_bridge_stall(TimePoint now) const {
   const SenderMonitor& monitor = parts_.attempts.get_senders();
+  const TimePoint majority_time = monitor.get_majority_silence_time();
+  // The election explains the silence until the senders have found this leader.
+  const bool is_majority_silence_over =
+      now - majority_time > kQueueWindow ||
+      majority_time - context_.term_start_time < context_.farm.get_sender_timeout();
   return monitor.get_silence_time() == now && monitor.get_shared_silence_time() < now &&
-         now - monitor.get_majority_silence_time() > kQueueWindow &&
+         is_majority_silence_over &&
          now - context_.farm.get_restart_time() > context_.timing.get_status_timeout() &&
          parts_.load.get_frame_rate_hz() < kMinGroupingRateHz &&
          parts_.admission.has_room(parts_.attempts.get_total_count());
@@ -123,8 +133,11 @@ void FrameAssigner::assign_blocked_frames(TimePoint now) {
       continue;
     }
     if (!parts_.limiter.check_admission(now)) return;
+    // While hosts stall, nearly every frame is assigned early. If all of them avoided a receiver
+    // whose attempts have failed, no save would end that. An outage leaves no time for a failure.
+    const bool avoids_failures = is_frame_old(context_, key, now) || !can_bridge_stall(now);
     const auto choice = parts_.turns.choose_receiver(
-        frame.frame_bytes, {kLongAgo, true, parts_.prober.get_lookahead_count()}, now);
+        frame.frame_bytes, {kLongAgo, avoids_failures, parts_.prober.get_lookahead_count()}, now);
     if (!choice) continue;
     propose_assignment(key, *choice, estimate_frame_bytes(frame, choice->receiver_id),
                        kUnknownBytes, now);
@@ -426,10 +439,14 @@ Duration FrameAssigner::get_overhead(std::uint64_t frame_bytes) const {
 }
 
 // A receiver whose host keeps stalling would lose every attempt to its timeout, and with them its
-// share. Half of the drop age remains for the retries.
+// share. Half of the drop age remains for the retries. A receiver that reports missing senders is
+// running, and its paths may be cut, so it gets only the longest ordinary timeout.
 bool FrameAssigner::must_keep_attempt(FrameKey key, ReceiverId receiver_id, TimePoint now) const {
-  return parts_.turns.is_share_at_risk(receiver_id) &&
-         !context_.farm.get_receiver(receiver_id).is_disconnected &&
+  if (!parts_.turns.is_share_at_risk(receiver_id)) return false;
+  const auto failure = parts_.attempts.describe_failure(state_.frames.at(key).attempt, now);
+  const Duration max_timeout = context_.timing.get_lag_timeout() * (1 << kMaxTimeoutDoublingCount);
+  if (failure && !failure->senders.empty() && now - failure->start_time > max_timeout) return false;
+  return !context_.farm.get_receiver(receiver_id).is_disconnected &&
          context_.get_drop_time(key) - now >
              context_.timing.get_drop_age() / 2 + parts_.admission.predict_duration();
 }
@@ -464,8 +481,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   parts_.turns.get_extents().collect_reservation(key);
   auto choice = extend_group(key.run_id, frame_bytes, now);
   if (!choice) {
-    const bool is_old = context_.tracker.get_age(key, now) >
-                        scale_duration(context_.timing.get_drop_age(), kSlackShare);
+    const bool is_old = is_frame_old(context_, key, now);
     // At a high rate, a search of all receivers for each frame of a backlog stalls the leader.
     const bool is_search_bounded = parts_.load.get_frame_rate_hz() >= kMinGroupingRateHz;
     const bool allows_link_test = record == nullptr && (parts_.attempts.get_open_count() == 0 ||

@@ -56,6 +56,39 @@ TEST_F(SenderStallTest, NoFrameIsAssignedEarlyJustAfterMostSendersWereSilent) {
   EXPECT_EQ(count_early_assignments(), 0);
 }
 
+TEST_F(SenderStallTest, ANewLeaderDoesNotAwaitTheStatusOfAStalledSender) {
+  up_sender_count_ = 0;
+  advance_by(100ms);
+  const ClusterState state = proposer_->get_state();
+  farm_.restart_timers(now_ - 100ms, now_);
+  proposer_.emplace(state, BeginTerm{2}, farm_, timing_, now_ - 100ms, now_);
+  advance_by(10ms);
+  up_sender_count_ = kStalledIndex;
+  for (int count = 0; count < 10; ++count) publish_and_wait();
+  EXPECT_EQ(count_early_assignments(), 10);
+}
+
+TEST_F(SenderStallTest, AReceiverThatHasFailedTwiceGetsItsTurnFromEarlyAssignments) {
+  ++up_sender_count_;
+  const ReceiverId receiver_id{99};
+  receivers_missing_a_piece_ = {receiver_id};
+  for (int count = 0; count < 500 && list_commands<RevokeAttempt>().size() < 2; ++count)
+    publish_and_wait();
+  ASSERT_EQ(list_commands<RevokeAttempt>().size(), 2);
+  receivers_missing_a_piece_.clear();
+  const std::uint64_t failed_count = count_assignments(to_integer(receiver_id));
+  for (int count = 0; count < 10; ++count) {
+    up_sender_count_ = kStalledIndex;
+    advance_by(70ms);
+    publish_and_wait();
+    ++up_sender_count_;
+    send_status(kStalledIndex, {{next_frame_id_ - 1, 100}});
+    advance_by(10ms);
+  }
+  ASSERT_EQ(count_early_assignments(), 10);
+  EXPECT_GT(count_assignments(to_integer(receiver_id)), failed_count);
+}
+
 TEST_F(SenderStallTest, AnAttemptStaysWhileTheReadoutCatchesUp) {
   for (int count = 0; count < 10; ++count) publish_and_wait();
   const FrameKey key{kRunId, first_blocked_id_};

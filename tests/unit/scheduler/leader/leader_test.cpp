@@ -217,6 +217,16 @@ TEST_F(TurnCompensationTest, AReceiverThatStallsGetsItsTurnsBack) {
   expect_equal_shares(silent_receivers_);
 }
 
+TEST_F(LeaderTest, KeepsNoAttemptOnALateReceiverThatReportsAMissingSender) {
+  start_leader({20, 20, 20});
+  advance_by(400ms);
+  publish_frames(60, 20ms);
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frames(400, 20ms);
+  ASSERT_GT(list_commands<RevokeAttempt>().size(), 5);
+  EXPECT_LT(std::ranges::max(list_commands<AssignFrame>(), {}, &AssignFrame::age).age, 400ms);
+}
+
 TEST_F(LeaderTest, RevokesAnAttemptOnOneBadPath) {
   start_leader(std::vector<double>(50, 1));
   advance_by(1s);  // A sender that has just started causes no revocation.
