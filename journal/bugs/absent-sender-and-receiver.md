@@ -20,9 +20,14 @@ writes it to a file before it releases it. This also covers the open attempts of
 sender builds no frame meanwhile. As for a conflicting frame, no command builds
 a frame from these files: unless the receiver returns, the operator has to collect them. The state keeps the latest 4,096 ranges.
 
-**Still open:** A sender without space for the files releases the pieces, and logs `piece_not_quarantined`. At first it exited, as it does for a saved
-frame. An independent tester, a model, showed that this stopped the run after a recovery with an absent sender that had lost no save. Holding the
-pieces would block the ring in the same way. `test_sender_that_cannot_keep_an_unverified_piece_as_a_file_goes_on` covers it.
+**Without space for the files:** At first the sender exited, as it does for a saved frame. An independent tester, a model, showed that this stopped
+the run after a recovery with an absent sender that had lost no save. The second version released the pieces, which could be a last copy. The sender
+now reports their outcome, holds them, and retries once a second. A word in the piece's record marks it, so a restart neither releases it nor sends it
+for another run with the same id. That word needs no space, which a marker file would. The cost is that such a piece blocks a readout's ring until the
+operator frees space; a readout with loans only has less buffer. `test_sender_holds_an_unverified_piece_until_it_can_write_its_file` replaces the test
+that required the release.
+
+**Still open:** No command builds a frame from the files.
 
 **Tests:** `UnrecordedSaveTest.EverySenderKeepsItsPieceAsAFileIfOneOfThemIsAbsent` and `SenderTest.ListsItsSentPiecesInParts`. The simulator's
 `last copy` check had exempted a sender that never learned of the save, and no longer does.

@@ -155,7 +155,8 @@ struct alignas(64) PieceRecord {
 
   std::uint64_t get_expected_id_checksum() const {
     return compute_field_checksum(sequence.load(), run_id.load(), frame_id.load(),
-                                  publish_time_ns.load());
+                                  publish_time_ns.load()) ^
+           quarantine_run_uid.load();
   }
   // Returns 0 if the record is unused or damaged.
   std::uint64_t get_verified_sequence() const {
@@ -168,6 +169,8 @@ struct alignas(64) PieceRecord {
   SharedWord id_checksum;
   SharedWord payload_checksum;  // Of the first complete read.
   SharedWord result;            // A PieceResult, below a checksum of it and the sequence number.
+  // See PieceStore::set_quarantine_run_uid. Release 0.4.0 has the same id_checksum while it is 0.
+  SharedWord quarantine_run_uid;
 };
 
 // What the sender knows about the producer's clock; see ProducerClock.

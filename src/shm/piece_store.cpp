@@ -81,6 +81,7 @@ struct Piece final : ChecksumRecord {
   bool may_be_mapped = false;
   std::uint64_t next_sequence = 0;  // Of a publication that reused the descriptor meanwhile.
   std::optional<Outcome> outcome;
+  RunUid quarantine_run_uid{};
   Segments segments;
 };
 
@@ -224,6 +225,15 @@ class PieceStore::Implementation {
     piece.record.id_checksum.store(piece.record.get_expected_id_checksum());
   }
 
+  void set_quarantine_run_uid(PieceHandle handle, RunUid run_uid) {
+    Piece& piece = pieces_[get_index(handle)];
+    piece.quarantine_run_uid = run_uid;
+    piece.record.quarantine_run_uid.store(to_integer(run_uid));
+    piece.record.id_checksum.store(piece.record.get_expected_id_checksum());
+  }
+
+  const Piece& get_piece(PieceHandle handle) const { return pieces_[get_index(handle)]; }
+
   std::vector<FrameKey> take_corrupt_pieces() {
     std::vector<FrameKey> keys;
     if (!has_any_mismatch_.exchange(false)) return keys;
@@ -362,8 +372,12 @@ class PieceStore::Implementation {
       return std::nullopt;
     }
     const auto result = layout_.read_result(index, sequence);
-    if (result &&
-        (result->is_released || result->outcome.value_or(Outcome::kSaved) != Outcome::kSaved)) {
+    const PieceRecord& record = layout_.records[index];
+    const RunUid quarantine_run_uid{result && record.get_verified_sequence() == sequence
+                                        ? record.quarantine_run_uid.load()
+                                        : 0};
+    const bool is_unsaved = result && result->outcome.value_or(Outcome::kSaved) != Outcome::kSaved;
+    if (result && (result->is_released || (is_unsaved && quarantine_run_uid == RunUid{}))) {
       // Its frame must not be built now: the producer may have seen the outcome.
       write_result(index, sequence, {result->outcome, /*is_released=*/true});
       return std::nullopt;
@@ -375,6 +389,7 @@ class PieceStore::Implementation {
     Piece& piece = pieces_[index];
     piece.handle = PieceHandle{++serial_number_ << kDescriptorIndexBits | index};
     piece.sequence = sequence;
+    piece.quarantine_run_uid = quarantine_run_uid;
     piece.outcome = result ? result->outcome : std::nullopt;
     piece.checksum = result ? piece.record.payload_checksum.load() : PieceRecord::kNoChecksum;
     piece.is_checksum_inherited = piece.checksum != PieceRecord::kNoChecksum;
@@ -460,6 +475,7 @@ class PieceStore::Implementation {
     piece.record.sequence.store(piece.sequence);
     piece.record.run_id.store(piece.key.run_id);
     piece.record.frame_id.store(piece.key.frame_id);
+    piece.record.quarantine_run_uid.store(to_integer(piece.quarantine_run_uid));
     piece.record.publish_time_ns.store(
         clock_.convert_to_machine_time(publish_time).time_since_epoch() / 1ns);
     piece.record.id_checksum.store(piece.record.get_expected_id_checksum());
@@ -525,6 +541,15 @@ void PieceStore::record_run_id(PieceHandle piece, RunId run_id) {
 }
 std::vector<FrameKey> PieceStore::take_corrupt_pieces() {
   return implementation_->take_corrupt_pieces();
+}
+void PieceStore::set_quarantine_run_uid(PieceHandle piece, RunUid run_uid) {
+  implementation_->set_quarantine_run_uid(piece, run_uid);
+}
+RunUid PieceStore::get_quarantine_run_uid(PieceHandle piece) const {
+  return implementation_->get_piece(piece).quarantine_run_uid;
+}
+bool PieceStore::has_outcome(PieceHandle piece) const {
+  return implementation_->get_piece(piece).outcome.has_value();
 }
 void PieceStore::report_outcome(PieceHandle piece, Outcome outcome) {
   implementation_->report_outcome(piece, outcome);

@@ -64,6 +64,12 @@ class PieceStore {
   // do not have the readout's checksum.
   std::vector<FrameKey> take_corrupt_pieces();
 
+  // Unless `run_uid` is 0, the piece must be written to a file before its release. A later process
+  // then gets it from poll_piece whatever its outcome.
+  void set_quarantine_run_uid(PieceHandle piece, RunUid run_uid);
+  RunUid get_quarantine_run_uid(PieceHandle piece) const;
+  bool has_outcome(PieceHandle piece) const;
+
   // The producer sees only the first outcome of a piece, also across sender processes.
   void report_outcome(PieceHandle piece, Outcome outcome);
   void release_piece(PieceHandle piece);

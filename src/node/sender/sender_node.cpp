@@ -47,6 +47,7 @@ class SenderNode final : SenderOutput {
       check_readout();
       add_published_pieces();
       discard_corrupt_pieces();
+      if (const auto piece = quarantine_.retry_write(loop_.get_time())) release_piece(*piece);
       sender_.advance_time(loop_.get_time());
       if (sender_.is_superseded()) break;
       transport_.flush_transfers();
@@ -128,7 +129,8 @@ class SenderNode final : SenderOutput {
     for (std::uint32_t count = 0; count <= context_.node.settings.max_piece_count; ++count) {
       if (const auto piece = store_.poll_piece(now)) {
         buffer_monitor_.add_piece(*piece);
-        sender_.add_piece(*piece, now);
+        if (!piece->is_recovered || !quarantine_.recover_piece(*piece))
+          sender_.add_piece(*piece, now);
       } else if (const auto range = store_.poll_overflow_range()) {
         sender_.add_overflow_range(range->run_id, range->frames);
       } else {
@@ -165,27 +167,16 @@ class SenderNode final : SenderOutput {
     store_.report_outcome(piece, outcome);
   }
   void release_piece(PieceHandle piece) override {
+    if (quarantine_.defer_release(piece)) return;
     buffer_monitor_.remove_piece(piece);
     store_.release_piece(piece);
   }
   void announce_run(const RunInfo& run) override {
     store_.announce_run(run, static_cast<SenderId>(context_.node.index));
   }
-  // A failure ends the process, which keeps the piece and its journal for the next one. A frame
-  // without a digest is not known to be saved, so it must not stop the run.
+  // An exception ends the process, which keeps the piece and its journal for the next one.
   void quarantine_piece(PieceHandle piece, const FrameIdentity& frame) override {
-    try {
-      const auto path =
-          write_quarantined_piece(context_.node.data_directory, frame, store_.get_segments(piece));
-      log_error("piece_quarantined", {{"run_id", frame.key.run_id},
-                                      {"frame_id", frame.key.frame_id},
-                                      {"path", path.string()}});
-    } catch (const std::system_error& error) {
-      if (frame.frame_digest != FrameDigest{} || frame.run_uid == RunUid{}) throw;
-      log_error("piece_not_quarantined", {{"run_id", frame.key.run_id},
-                                          {"frame_id", frame.key.frame_id},
-                                          {"cause", std::string(error.what())}});
-    }
+    quarantine_.add_piece(piece, frame);
   }
   void store_state(ByteView state) override { store_.store_state(state); }
 
@@ -193,6 +184,7 @@ class SenderNode final : SenderOutput {
   EventLoop& loop_;
   PieceStore& store_;
   BufferMonitor buffer_monitor_{make_buffer_limits(context_.node.settings)};
+  PieceQuarantine quarantine_{context_.node.data_directory, store_};
   PieceSender transport_;
   JournalFile journal_file_{context_.node.data_directory,
                             get_sender_journal_bytes(count_farm_slots(context_.config))};

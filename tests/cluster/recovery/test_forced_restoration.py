@@ -26,6 +26,8 @@ from sender_lists import change_senders
 
 import tfb
 
+PAYLOAD = b"the last copy"
+
 
 @pytest.fixture
 def cluster(unstarted_cluster):
@@ -51,16 +53,20 @@ def test_frame_released_while_the_senders_were_down_is_not_restored_as_lost(clus
     assert (report["total"], report["reconstructed"]) == (1, 1)
 
 
-def test_sender_that_cannot_keep_an_unverified_piece_as_a_file_goes_on(cluster):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_sender_holds_an_unverified_piece_until_it_can_write_its_file(cluster, is_restarted):
     present, absent = SENDERS
-    (cluster.get_data_directory(present) / "quarantine").touch()
+    quarantine_path = cluster.get_data_directory(present) / "quarantine"
+    quarantine_path.touch()
     start_run_at_zero(cluster)
     stop_survivor(cluster)
     for name in RECEIVERS[:-1]:
         cluster.nodes[name].send_signal(signal.SIGSTOP)
     for name in SENDERS:
         with tfb.PieceProducer(cluster.get_data_directory(name)) as producer:
-            producer.publish_loan(1, 0, producer.loan_buffer(1))
+            loan = producer.loan_buffer(len(PAYLOAD))
+            loan.payload[:] = list(PAYLOAD)
+            producer.publish_loan(1, 0, loan)
     wait_until(lambda: cluster.select_records("frame_assigned"))
     for name in SCHEDULERS[1:]:
         cluster.nodes[name].send_signal(signal.SIGSTOP)
@@ -69,7 +75,15 @@ def test_sender_that_cannot_keep_an_unverified_piece_as_a_file_goes_on(cluster):
     force_recovery(cluster)
 
     with tfb.PieceProducer(cluster.get_data_directory(present)) as producer:
+        events = wait_until(producer.poll_events)
+        if is_restarted:
+            cluster.kill_node(present)
+            restart_until_registered(cluster, present)
+        cluster.wait_for_status(lambda status: status["senders"]["up"] == 1)
+        assert [event.is_release for event in [*events, *producer.poll_events()]] == [False]
+        quarantine_path.unlink()
         wait_until(lambda: any(event.is_release for event in producer.poll_events()))
+    assert [path.read_bytes() for path in quarantine_path.iterdir()] == [PAYLOAD]
     assert cluster.nodes[present].poll() is None
 
 
