@@ -125,6 +125,11 @@ FrameId ReadoutPosition::find_recent_end() const {
   return end;
 }
 
+bool ReadoutPosition::is_latest_id_late() const {
+  const auto is_higher = [&](FrameId id) { return id > recent_ids_.back(); };
+  return 2 * std::ranges::count_if(recent_ids_, is_higher) > std::ptrdiff_t{kConfirmationCount};
+}
+
 std::optional<FrameId> ReadoutPosition::get_newest_frame_id() const {
   if (arrivals_.empty()) return std::nullopt;
   return arrivals_.back().frame_id;

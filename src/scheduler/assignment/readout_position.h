@@ -48,6 +48,8 @@ class ReadoutPosition {
   std::optional<FrameId> find_anchor(const std::function<bool(FrameId)>& is_eligible) const;
   // One past the highest recent id within kOutlierDistance of the anchor, or 0 without any.
   FrameId find_recent_end() const;
+  // True if most of kConfirmationCount recent ids are above the latest one, which is then late.
+  bool is_latest_id_late() const;
   std::size_t get_recent_count() const { return recent_ids_.size(); }
   // The latest recorded id, confirmed or not.
   std::optional<FrameId> get_newest_frame_id() const;

@@ -343,6 +343,8 @@ FrameId RunBoundaries::find_boundary(const std::vector<SenderId>& senders, bool 
   for (auto run = runs.rbegin(); run != runs.rend() && position == run->end_frame_id; ++run) {
     position = find_position(*run, find_complete_end(), reach);
   }
+  // A late piece does not show that the readouts have gone back.
+  if (position_.is_latest_id_late()) position = std::max(position, position_.find_recent_end());
   // An included sender rejects its pieces until it has the decision, which one failover may
   // delay. Its readout, which may wait for the run, gets the same time again.
   const Duration delay = 2 * timing_.drop_margin;

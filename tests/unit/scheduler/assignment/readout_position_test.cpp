@@ -192,6 +192,16 @@ TEST_F(StrayIdTest, AdjacentStraysThatTheReadoutsHaveLeftDoNotMoveTheBoundary) {
   EXPECT_EQ(exclude_sender(0).run.first_frame_id, 200);
 }
 
+TEST_F(StrayIdTest, LatePieceDoesNotLowerAnInclusionBelowSavedFrames) {
+  start_run(3);
+  exclude_sender(2);
+  id_step_ = 3;
+  advance_by(1s);
+  publish_stray(next_frame_id_ - 200, 2);
+  EXPECT_GT(execute_request(ContinueRunRequest{kRunId, {}, {}, {"2"}}).run.first_frame_id,
+            next_frame_id_ - id_step_);
+}
+
 TEST_F(StrayIdTest, TrailingStraysDoNotMoveTheEndAfterAnElection) {
   start_run(3);
   advance_by(1s);
