@@ -47,7 +47,10 @@ void Transition::adopt_base_state(const Bytes& encoded_state) {
         index_open_attempts(state_);
     }
   }
-  if (format_version_ >= 5 && state_.base_revision < get_base_revision(5)) upgrade_version4_runs();
+  if (format_version_ >= 5 && state_.base_revision < get_base_revision(5)) {
+    upgrade_version4_runs();
+    list_version4_retired_jobs();
+  }
   if (format_version_ >= 5) index_open_backups(state_);
   if (format_version_ >= 5) index_version4_former_owners();
   state_.base_revision = get_base_revision(format_version_);

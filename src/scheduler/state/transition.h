@@ -153,6 +153,7 @@ class Transition {
   // Call when a frame has lost its owner, unless it is requeued.
   void record_former_owner(FrameKey key, ReceiverId owner_id);
   void index_version4_former_owners();
+  void list_version4_retired_jobs();
   void set_capacity(ReceiverRecord& receiver, double capacity_hz) const;
   // The only writer of FrameRecord::attempt. Call it again if the frame's size changes.
   void set_attempt(FrameKey key, FrameRecord& frame, AttemptId attempt);

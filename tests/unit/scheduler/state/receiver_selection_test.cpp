@@ -93,6 +93,35 @@ TEST_F(ReceiverSelectionTest, SnapshotOfFormat4GetsTheRetirementsAndTheReceivers
   EXPECT_EQ(state_.receivers[0].stopped_run_ids, std::vector<RunId>{1});
 }
 
+TEST_F(ReceiverSelectionTest, FrameOfAJobThatFormat4HasRetiredIsNotRecordedAsLost) {
+  begin_cluster(4);
+  RegisterReceiver registration = make_registration(2);
+  registration.profile.is_job = true;
+  registration.profile.retire_after = 5s;
+  apply(registration);
+  const auto assign_frame = [&](FrameKey key, ReceiverId id) {
+    const ReceiverRecord& owner = state_.get_receiver(id);
+    apply(AssignFrame{key, id, owner.incarnation, owner.assignment_count + 1, UINT64_MAX, 64, 64});
+  };
+  const ReceiverId job_id{2};
+  const ReceiverId owner_id{0};
+  const FrameKey job_key{1, 0};
+  const FrameKey other_key{1, 1};
+  for (const auto& [key, id] : {std::pair(job_key, job_id), std::pair(other_key, owner_id)}) {
+    assign_frame(key, id);
+    apply(SaveFrame{key, state_.frames.at(key).attempt});
+  }
+  apply(ReceiverChanged{job_id, false, /*is_retired=*/true, 1});
+  apply(RemoveReceiver{job_id, state_.get_receiver(job_id).incarnation});
+  assign_frame(job_key, owner_id);
+  format_version_ = kStateFormatVersion;
+  apply(BeginTerm{.term = 1, .epoch_id = EpochId{1}, .base_state = encode(state_)});
+  for (const FrameKey key : {job_key, other_key})
+    apply(ReleaseFrame{key, state_.get_receiver(owner_id).incarnation, ReleaseResult::kLost});
+  EXPECT_TRUE(state_.frames.contains(job_key));
+  EXPECT_FALSE(state_.frames.contains(other_key));
+}
+
 TEST_F(ReceiverSelectionTest, AssignmentEndsAnUnassignment) {
   begin_cluster();
   apply(AssignReceivers{1, {kSharedId}});
