@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster_fixture.h"
 #include "scheduler/copies/frame_mover.h"
 
@@ -61,6 +63,29 @@ TEST_F(StalledFetchTest, FrameStaysIfTheSourceMayBeTheCause) {
   missing_piece_position_ = state_.position;
   advance_by(1min);
   EXPECT_EQ(get_frame().attempt, reports_[0].slots[0].attempt);
+}
+
+// An expected failure: the owner first tries every source again, each with a doubled timeout.
+TEST_F(StalledFetchTest, KnownIssueCancelledMoveDelaysTheNext) {
+  const ReceiverId holder_id{1};
+  ASSERT_TRUE(try_apply(AssignBackup{kKey, holder_id}));
+  ASSERT_TRUE(try_apply(SaveBackup{kKey, AttemptId{state_.position}}));
+  reports_[1].credit_limit = UINT64_MAX;
+  const auto stall_fetch = [&] {
+    reports_[0].slots = {{kKey, get_frame().attempt, SlotStatus::kBuilding}};
+    advance_by(Timing().frame_deadline + 200ms);
+  };
+  ASSERT_TRUE(try_apply(ReleasePieces{kKey, PieceReleaseCause::kPieceMissing}));
+  stall_fetch();
+  ASSERT_TRUE(try_apply(ChangeSource{kKey, get_frame().attempt, holder_id}));
+  stall_fetch();
+  ASSERT_TRUE(state_.moves.contains(kKey));
+  advance_by(Timing().frame_deadline + 200ms);
+  ASSERT_FALSE(state_.moves.contains(kKey));
+  ASSERT_TRUE(try_apply(RefetchFrame{kKey, reports_[0].incarnation, state_.position}));
+  stall_fetch();
+  const bool is_moving = state_.moves.contains(kKey);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_moving), "is_moving");
 }
 
 TEST_F(StalledFetchTest, MoveFromAnUnreachableOwnerTriesTheBackupAndTheSenders) {
