@@ -428,6 +428,7 @@ struct ReceiverView {
   LogPosition retirement_position = 0;  // As in ReceiverRecord.
   // The log's, indexed by SenderId. Only if a frame or a backup has_named_senders.
   std::vector<std::string> sender_names;
+  LogPosition replacement_position = 0;  // As in ReceiverRecord.
 };
 
 // Changes a view that is too large to repeat. Unlike a whole view, it depends on the earlier parts

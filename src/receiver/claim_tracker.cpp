@@ -84,6 +84,7 @@ void ClaimTracker::keep_spare_slot(SlotIndex slot_index) {
   if (!std::exchange(slot.claim.leaves_spare_slot, false) || slot.state != SlotState::kSealed)
     return;
   deliverer_.withdraw_ownership(slot_index);
+  deliverer_.reset_losses(slot);
   begin_claim(slot);
 }
 

@@ -26,6 +26,8 @@ class FrameDeliverer {
   // As withdraw_ownership. No view will allow a quarantine or end a requeue any longer.
   void begin_handover(SlotIndex slot_index);
   void record_worker_loss(Slot& slot, bool is_abandoned);
+  // Call when the frame has moved. The log has its counts, and a later view restores them.
+  void reset_losses(Slot& slot) const { losses_.add_frame(slot, {}); }
   // The slot is no longer offered, held or waiting for a redelivery.
   void end_delivery(SlotIndex slot_index) { redeliveries_.remove_slot(slot_index); }
   // The frame is not offered between these two calls, because the log may requeue it to `backup`.

@@ -84,6 +84,7 @@ class Receiver::Implementation {
     const bool needs_report = std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
                               is_new_incarnation || next.worker_fault != view_.worker_fault ||
                               next.loss_position != view_.loss_position ||
+                              next.replacement_position != view_.replacement_position ||
                               next.probe_position != view_.probe_position;
     const bool has_predecessor = view_.incarnation != Incarnation{} && !view_.is_retired;
     view_ = std::move(next);
@@ -105,13 +106,7 @@ class Receiver::Implementation {
     if (!std::exchange(has_been_registered_, true) && has_predecessor && view_.is_run_active) {
       restart_time_ = now;
     }
-    // No replica sends a view before it has the journal's point, or has recorded a loss above it.
-    // A retirement drops an earlier process's copies from the log too, and they may be the last.
-    const LogPosition retirement_position = is_superseded_ ? 0 : view_.retirement_position;
-    if (std::max(view_.loss_position, retirement_position) > journal_.get_record().point.position) {
-      claims_.record_decision_loss(view_.frames);
-      backups_.record_decision_loss();
-    }
+    claim_unlisted_copies();
     if (is_superseded_) {
       forecaster_.apply_view({}, now);
       handover_.begin_handover();
@@ -141,6 +136,19 @@ class Receiver::Implementation {
     if (!has_unanswered_report() && is_repeat_ && report_time_ != kLongAgo) {
       report_time_ = send_time_ + kReceiverHeartbeatPeriod;
     }
+  }
+
+  // Call before view_ is applied and journaled.
+  void claim_unlisted_copies() {
+    // No replica sends a view before it has the journal's point, or has recorded a loss above it.
+    // A retirement drops an earlier process's copies from the log too, and they may be the last.
+    const LogPosition retirement_position = is_superseded_ ? 0 : view_.retirement_position;
+    const LogPosition known_position = journal_.get_record().point.position;
+    const bool may_lack_copies =
+        std::max(view_.loss_position, retirement_position) > known_position;
+    if (may_lack_copies) claims_.record_decision_loss(view_.frames);
+    if (may_lack_copies || (!is_superseded_ && view_.replacement_position > known_position))
+      backups_.record_decision_loss();
   }
 
   bool receive_view_part(ViewPart part, TimePoint now) {

@@ -42,6 +42,8 @@ add_seed_test(spare_copy_of_an_exhausted_frame extents 4010459)
 add_seed_test(claim_replaces_a_fetch extents 4011665)
 add_seed_test(exhausted_frame_on_an_old_disk extents 4000019)
 add_seed_test(exhausted_frame_returns_to_its_former_slot extents 50206523)
+add_seed_test(requeue_beside_the_spare_slot_of_an_exhausted_frame extents 6205210)
+add_seed_test(inclusion_after_a_late_piece extents 6202433)
 add_seed_test(only_receiver_in_backoff runs 73100188)
 add_seed_test(only_receiver_with_dead_connections runs 73200302)
 add_seed_test(late_sender_after_an_unknown_release recovery 320816)
@@ -107,14 +109,10 @@ if(NOT TFB_SANITIZERS)
     set_tests_properties(simulation_known_issue_${name}
                          PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: ${symptom}")
   endfunction()
-  add_known_issue(inclusion_below_saved_frames "ledger: run [0-9]+ cannot change its senders"
-                  --profile extents --seed 6202433)
   add_known_issue(drop_in_a_concurrent_run "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"
                   --profile extents --seed 50204378)
-  add_known_issue(requeued_frame_returned_as_exhausted "P2: receiver-[0-9]+ returns frame [0-9/]+ as exhausted"
-                  --profile extents --seed 6205210)
   add_known_issue(drop_with_jobs "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile jobs --seed 6100380)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs

@@ -356,7 +356,10 @@ void BackupReviewer::discard_surplus_backups(FrameKey key, const CopyList& copie
     const bool is_for_requeue =
         backup.holder_id == frame.get_primary_id() && state_.failures.contains(key);
     if (is_source || is_for_requeue || is_kept(backup)) continue;
-    propose_command_(DiscardBackup{key, backup.attempt, BackupDiscardCause::kReplaced}, now);
+    const bool is_holder_down =
+        farm_.get_receiver_liveness(state_, backup.holder_id, now) != Liveness::kUp;
+    propose_command_(
+        DiscardBackup{key, backup.attempt, BackupDiscardCause::kReplaced, is_holder_down}, now);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "scheduler/copies/copy_inventory.h"
+#include "scheduler/copies/owner_ranking.h"
 #include "scheduler/state/claim_rules.h"
 #include "scheduler/state/copy_rules.h"
 
@@ -62,11 +63,12 @@ bool is_of_finished_frame(const ClusterState& state, ReceiverId receiver_id,
 }
 
 // The run's end may have been announced, and only lost decisions justify a delivery after that.
-bool was_lost_by_retirement(const ClusterState& state, ReceiverId receiver_id,
-                            const CopyClaim& claim) {
+bool was_lost_in_absence(const ClusterState& state, ReceiverId receiver_id,
+                         const CopyClaim& claim) {
+  const ReceiverRecord& receiver = state.get_receiver(receiver_id);
   return is_of_decided_frame(state, receiver_id, claim) &&
          state.releases.find_outcome(claim.key) == ReleaseResult::kLost &&
-         state.get_receiver(receiver_id).retirement_position >
+         std::max(receiver.retirement_position, receiver.replacement_position) >
              state.decision_loss.run_start_positions.at(claim.key.run_id);
 }
 
@@ -112,12 +114,13 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
   if (is_copy_of_listed_frame(state_, claim)) {
     if (claim.is_slot() && must_keep_owner(copy, now))
       return blocks_move(copy, now) ? std::optional(CopyAction::kDelete) : std::nullopt;
+    if (claim.is_slot() && awaits_untried_receiver(copy, now)) return std::nullopt;
     if (claim.is_slot()) disown_unplaced_frames(report, now);
     propose_command_(copy, now);
     return std::nullopt;
   }
   if (is_of_dropped_frame(state_, report.receiver_id, claim)) return CopyAction::kDelete;
-  if (was_lost_by_retirement(state_, report.receiver_id, claim)) return reject_claim(state_, claim);
+  if (was_lost_in_absence(state_, report.receiver_id, claim)) return reject_claim(state_, claim);
   if (may_be_released(claim)) {
     if (!lookup.frames.contains(claim.key)) {
       waiting_claimants_[claim.key].insert(report.receiver_id);
@@ -173,9 +176,9 @@ std::optional<CopyAction> ClaimArbiter::decide_by_ledger(const CopyClaim& claim,
       state_.run_history.get_run_uid(claim.key.run_id) == RunUid{} &&
       claim.run_uid.value_or(RunUid{}) == RunUid{} &&
       std::ranges::count(evidence.backup_attempts, claim.backup_attempt) > 0;
-  if (has_release(FrameDigest{})) {
-    return is_recorded_earlier_backup ? CopyAction::kDelete : reject_claim(state_, claim);
-  }
+  if (has_release(FrameDigest{}) && is_recorded_earlier_backup) return CopyAction::kDelete;
+  // A worker would replace the output of the released frame by that of this copy.
+  if (!evidence.released_digests.empty()) return reject_claim(state_, claim);
   const bool may_lack_release =
       lookup.coverage == ReleaseLookup::Coverage::kDamaged ||
       (lookup.coverage == ReleaseLookup::Coverage::kArchived && !evidence.has_outcome);
@@ -195,6 +198,25 @@ bool ClaimArbiter::must_keep_owner(const AttachCopy& copy, TimePoint now) const 
     return liveness != Liveness::kDown || !claim.is_saved || is_expected(state_, copy);
   return farm_.get_receiver(*frame.receiver_id).report.view_position < frame.copies.slot_position ||
          CopyInventory(state_, farm_, now).is_in_owner_slot(key, frame);
+}
+
+// The spare slot of a receiver that the frame has exhausted would undo the move at each requeue, so
+// the frame would never fail.
+bool ClaimArbiter::awaits_untried_receiver(const AttachCopy& copy, TimePoint now) const {
+  const FrameKey key = copy.claim.key;
+  const auto failures = state_.failures.find(key);
+  if (failures == state_.failures.end()) return false;
+  const std::vector<ReceiverId>& exhausted_ids = failures->second.receivers;
+  if (std::ranges::count(exhausted_ids, copy.receiver_id) == 0 ||
+      !CopyInventory(state_, farm_, now).list_copies(key).can_fetch_backup()) {
+    return false;
+  }
+  const FrameRecord& frame = state_.frames.at(key);
+  if (frame.receiver_id) return farm_.is_receiver_up(state_, *frame.receiver_id, now);
+  const OwnerRanking ranking(state_, farm_, key.run_id, now);
+  const OwnerRank rank = ranking.find_best_rank(frame.frame_bytes, exhausted_ids);
+  return frame.copies.requeue_position != 0 && rank != OwnerRank::kNone &&
+         rank == ranking.find_best_rank(frame.frame_bytes);
 }
 
 // A spare copy normally stays until the frame's release. That of an exhausted frame may need a move

@@ -38,6 +38,7 @@ class ClaimArbiter {
   std::optional<CopyAction> decide_by_ledger(const CopyClaim& claim,
                                              const ReleaseLookup& lookup) const;
   bool must_keep_owner(const AttachCopy& copy, TimePoint now) const;
+  bool awaits_untried_receiver(const AttachCopy& copy, TimePoint now) const;
   bool blocks_move(const AttachCopy& copy, TimePoint now) const;
   void disown_unplaced_frames(const ReceiverReport& report, TimePoint now);
 

@@ -232,6 +232,7 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
   view.capacity_hz = receiver.capacity_hz;
   view.lease_token = receiver.lease_token;
   view.retirement_position = receiver.retirement_position;
+  view.replacement_position = receiver.replacement_position;
   view.loss_position = state_.decision_loss.command_position;
   view.restored_run_position = restored_run_position_;
   std::ranges::copy(get_verdicts(state_, *receiver_id), std::back_inserter(view.verdicts));

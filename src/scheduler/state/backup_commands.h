@@ -21,9 +21,12 @@ struct SaveBackup {
 };
 
 struct DiscardBackup {
+  static constexpr std::size_t kVersion3FieldCount = 3;
+
   FrameKey key;
   AttemptId attempt{};
   BackupDiscardCause cause{};
+  bool is_holder_down = false;  // With kReplaced. See ReceiverRecord::replacement_position.
 };
 
 // Sets BackupRecord::handover_address.

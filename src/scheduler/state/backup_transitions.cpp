@@ -60,6 +60,7 @@ bool Transition::operator()(const DiscardBackup& command) {
   const ReceiverId holder_id = backup->holder_id;
   ReceiverRecord& holder = change_receiver(holder_id);
   if (backup->is_saved && backup->source_id == holder_id) holder.discard_position = position_;
+  if (backup->is_saved && command.is_holder_down) holder.replacement_position = position_;
   backups.erase(backup);
   remove_open_backup(holder, command.attempt);
   if (frame->copies.find_backup(holder_id) == nullptr) std::erase(holder.backups, command.key);

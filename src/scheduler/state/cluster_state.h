@@ -124,6 +124,9 @@ struct ReceiverRecord {
   // Of the latest discard of a backup that a claim may have attached. An earlier report may still
   // claim that file, which the receiver has deleted since.
   LogPosition discard_position = 0;
+  // Of the latest replacement of a saved backup while this receiver was down. That file may be the
+  // frame's last copy when the receiver returns, so it claims the files that its view then omits.
+  LogPosition replacement_position = 0;
 };
 
 // A frame from its first assignment to its release or drop.

@@ -43,6 +43,17 @@ def test_frame_survives_its_owner_a_sender_and_both_first_holders(cluster):
     assert reconstruct_frame(cluster)
 
 
+def test_holder_returns_with_a_replaced_backup_that_is_the_last_copy(cluster):
+    destroy_node(cluster, cluster.owner)
+    returning_holder, _ = wait_for_backups(cluster)
+    cluster.kill_node(returning_holder)
+    for holder in wait_for_backups(cluster, [returning_holder]):
+        destroy_node(cluster, holder)
+    cluster.run_operator("retire", cluster.owner)
+    cluster.start_node(returning_holder)
+    assert reconstruct_frame(cluster)
+
+
 def make_cluster_file(cluster_id):
     return BACKUP_CLUSTER_FILE.replace("backup-test", cluster_id)
 

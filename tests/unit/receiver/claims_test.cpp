@@ -552,6 +552,23 @@ TEST_F(ReceiverClaimsTest, BackupFromBeforeARetirementIsClaimedAfterTheRestart) 
   EXPECT_THAT(output_.report.claims, SizeIs(1));
 }
 
+TEST_F(ReceiverClaimsTest, BackupThatWasReplacedInItsHoldersAbsenceIsClaimedOnce) {
+  for (const bool is_restarted : {false, true}) {
+    write_backup();
+    output_.deletion_count = 0;
+    if (is_restarted) start_receiver();
+    view_.replacement_position = ++view_.position;
+    receive_view({});
+    if (is_restarted) receiver_->add_stored_backup(kBackup);
+    receive_view({});
+    EXPECT_EQ(output_.deletion_count, 0);
+    EXPECT_THAT(output_.report.claims, SizeIs(1));
+    receive_view({}, {make_lost_backup()});
+    receive_view({});
+    EXPECT_EQ(output_.deletion_count, 1);
+  }
+}
+
 TEST_F(ReceiverClaimsTest, OpenOfferIsMarkedAfterALossAlthoughTheLogStillListsTheFrame) {
   build_frame();
   ASSERT_FALSE(output_.is_offer_marked);
@@ -588,6 +605,20 @@ TEST_F(ReceiverClaimsTest, FormerOwnerKeepsItsSlotOnlyIfTheMoveLeavesASpare) {
     EXPECT_THAT(output_.report.claims, SizeIs(leaves_spare_slot ? 1 : 0));
     EXPECT_EQ(output_.offer_count, 0);
   }
+}
+
+TEST_F(ReceiverClaimsTest, SpareSlotHasOnlyTheLossesThatTheLogLists) {
+  build_frame();
+  ListedFrame frame = make_lost_frame();
+  frame.delivery_counts.lost_worker_count = ReceiverOptions{}.max_delivery_count;
+  frame.fence = kAttempt;
+  frame.leaves_spare_slot = true;
+  receive_view({frame});
+  ASSERT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
+  receive_view({});
+  receive_view({make_lost_frame()});
+  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
+  EXPECT_EQ(output_.offer_count, 1);
 }
 
 }  // namespace

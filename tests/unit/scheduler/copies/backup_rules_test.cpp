@@ -55,6 +55,22 @@ TEST_F(PieceReleaseTest, StateKeepsTheOnlyBackupOnAnotherHost) {
   EXPECT_FALSE(replace_backup(1));
 }
 
+TEST_F(PieceReleaseTest, StateRecordsTheReplacementOfABackupOnlyIfItsHolderIsDown) {
+  start_farm(6, 1);
+  save_frames(1);
+  silent_ids_.insert(kOwner);
+  advance_by(5s);
+  const std::vector<ReceiverId> holder_ids = list_holders();
+  ASSERT_THAT(holder_ids, SizeIs(2));
+  silent_ids_.insert(holder_ids[0]);
+  ASSERT_TRUE(apply_to_state(ReceiverChanged{holder_ids[1], /*is_draining=*/true, false, 1}));
+  advance_by(10s);
+  for (const ReceiverId id : holder_ids) {
+    EXPECT_EQ(get_frame(kKey).copies.find_backup(id), nullptr);
+    EXPECT_EQ(state_.get_receiver(id).replacement_position != 0, id == holder_ids[0]);
+  }
+}
+
 TEST_F(PieceReleaseTest, BackupsOfOneHostDoNotBecomeRemoteWhenTheOwnerIsRetired) {
   start_farm(1, 3);
   save_frames(1);

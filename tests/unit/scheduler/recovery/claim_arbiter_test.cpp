@@ -196,12 +196,12 @@ TEST_F(ClaimArbiterTest, CopyOfAFrameThatWasLostDuringARetirementBecomesAFile) {
   expect_quarantine_of_slot_and_backup(claim);
 }
 
-TEST_F(ClaimArbiterTest, ReleaseOfOtherBytesWithTheKeyDeletesNoCopy) {
+TEST_F(ClaimArbiterTest, CopyBecomesAFileIfOtherReleasedBytesHaveItsKey) {
   const CopyClaim claim = save_lost_frame();
   kept_.save_frame(0);
   kept_.release_frame(kKey);
-  expect_listing(claim);
-  EXPECT_TRUE(kept_.state.frames.at(kKey).copies.is_late);
+  expect_quarantine_of_slot_and_backup(claim);
+  EXPECT_FALSE(kept_.state.frames.contains(kKey));
 }
 
 TEST_F(ClaimArbiterTest, CopyBecomesAFileIfOtherUnreleasedBytesHaveItsKey) {
@@ -376,7 +376,7 @@ TEST_F(ClaimArbiterTest, ReleaseOfAnAdoptedFrameEndsItsConflict) {
   kept_.save_frame(0);
   kept_.restore_decisions({lost_.summary});
   ASSERT_EQ(kept_.state.decision_loss.conflicting_frames.size(), 1);
-  kept_.release_frame(kKey);
+  ASSERT_TRUE(kept_.commit_command(AbandonFrame{kKey, kOwnerId, kept_.state.position}));
   ASSERT_EQ(kept_.state.decision_loss.conflicting_frames.size(), 1);
   expect_listing(claim);
   kept_.release_frame(kKey);
@@ -462,6 +462,49 @@ TEST_F(SpareSlotTest, MoveToTheOnlyHolderLeavesASlotThatReplacesOnlyARetiredOwne
   EXPECT_EQ(claim_copy(claim_), std::nullopt);
   EXPECT_EQ(kept_.state.frames.at(kKey).receiver_id, kOwnerId);
   ASSERT_TRUE(kept_.commit_command(ReceiverChanged{kOwnerId, false, /*is_retired=*/true, 1}));
+  expect_listing(claim_);
+}
+
+class ExhaustedSpareSlotTest : public SpareSlotTest {
+ protected:
+  // The frame leaves the claimant as exhausted, and its next owner requeues it.
+  void SetUp() override {
+    SpareSlotTest::SetUp();
+    ASSERT_TRUE(kept_.commit_command(ReleasePieces{kKey}));
+    const Incarnation incarnation = kept_.state.get_receiver(kOwnerId).incarnation;
+    ASSERT_TRUE(kept_.commit_command(
+        BeginMove{kKey, kOwnerId, incarnation, UINT64_MAX, ReturnCause::kExhausted}));
+    ASSERT_TRUE(finish_move(kept_.state.moves.at(kKey)));
+    send_report(kOwnerId, {});
+    const AttemptId backup = kept_.state.frames.at(kKey).copies.backups.front().attempt;
+    ASSERT_TRUE(
+        kept_.commit_command(RequeueFrame{kKey, incarnation, kept_.state.position, backup}));
+  }
+};
+
+TEST_F(ExhaustedSpareSlotTest, SlotTakesNoFrameThatAnotherReceiverCanFetch) {
+  EXPECT_EQ(claim_copy(claim_), std::nullopt);
+  ASSERT_FALSE(is_listed(claim_));
+  const ReceiverRecord& owner = kept_.state.get_receiver(kOwnerId);
+  const FrameRecord& frame = kept_.state.frames.at(kKey);
+  ASSERT_TRUE(kept_.commit_command(AssignFrame{kKey, kOwnerId, owner.incarnation,
+                                               owner.assignment_count + 1, UINT64_MAX,
+                                               frame.frame_bytes, frame.payload_bytes}));
+  EXPECT_EQ(claim_copy(claim_), std::nullopt);
+  EXPECT_FALSE(is_listed(claim_));
+}
+
+TEST_F(ExhaustedSpareSlotTest, SlotTakesTheFrameIfTheOnlyHolderIsDown) {
+  now_ += 1min;
+  expect_listing(claim_);
+}
+
+TEST_F(ExhaustedSpareSlotTest, SlotTakesTheFrameIfEveryOtherReceiverIsDraining) {
+  for (std::uint32_t index = 0; index < kept_.state.receivers.size(); ++index) {
+    if (ReceiverId{index} == kClaimantId) continue;
+    ASSERT_TRUE(
+        kept_.commit_command(ReceiverChanged{ReceiverId{index}, /*is_draining=*/true, false, 1}));
+  }
   expect_listing(claim_);
 }
 
