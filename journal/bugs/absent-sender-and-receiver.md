@@ -27,7 +27,7 @@ for another run with the same id. That word needs no space, which a marker file 
 operator frees space; a readout with loans only has less buffer. `test_sender_holds_an_unverified_piece_until_it_can_write_its_file` replaces the test
 that required the release.
 
-**Still open:** No command builds a frame from the files.
+**Still open:** No command builds a frame from the files. `KnownIssueFrameIsNotDeliveredIfOneSenderIsAbsent` is the expected failure.
 
 **Tests:** `UnrecordedSaveTest.EverySenderKeepsItsPieceAsAFileIfOneOfThemIsAbsent` and `SenderTest.ListsItsSentPiecesInParts`. The simulator's
 `last copy` check had exempted a sender that never learned of the save, and no longer does.

@@ -1,5 +1,6 @@
 // A forced recovery loses a save that only the frame's receiver has learned of.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "replica_copy.h"
 
@@ -99,6 +100,17 @@ TEST_F(UnrecordedSaveTest, EverySenderKeepsItsPieceAsAFileIfOneOfThemIsAbsent) {
     EXPECT_THAT(sender.quarantined_pieces, ElementsAre(0));
     EXPECT_TRUE(sender.pieces.empty());
   }
+}
+
+// An expected failure: nothing builds the frame from the senders' files.
+TEST_F(UnrecordedSaveTest, KnownIssueFrameIsNotDeliveredIfOneSenderIsAbsent) {
+  ForkingSender& absent_sender = cluster_.senders.front();
+  absent_sender.kill_process();
+  recover_cluster();
+  absent_sender.start_process();
+  cluster_.environment.run_for(5s);
+  const auto delivery_count = get_frame().delivery_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivery_count, 1), "delivery_count");
 }
 
 class CutOffOwnerTest : public UnrecordedSaveTest {
