@@ -457,6 +457,7 @@ struct HandoverReply {
   // A retirement has dropped these from the log, and their frames have no other available copy. The
   // process loads them into its slots. `backups` and `frames` have them too.
   std::vector<ListedFrame> unlisted_backups;
+  LogPosition loss_position = 0;  // As in ReceiverView.
 };
 
 using ReceiverMessage =

@@ -165,7 +165,7 @@ class Receiver::Implementation {
   void receive_handover_reply(HandoverReply reply) {
     if (!is_superseded_ || reply.position < view_.position) return;
     handover_.load_backups(reply, {options_.profile.name, copy_address_, copy_token_.value_or(0)});
-    handover_.apply_reply(reply);
+    handover_.apply_reply(reply, /*may_lack_frames=*/reply.loss_position > view_.position);
     backups_.apply_handover(reply);
   }
 

@@ -81,7 +81,7 @@ void SlotHandover::clear_slot(SlotIndex slot_index) {
   slot = {};
 }
 
-void SlotHandover::apply_reply(const HandoverReply& reply) {
+void SlotHandover::apply_reply(const HandoverReply& reply, bool may_lack_frames) {
   check_invariant(is_active_, "only a superseded process applies a HandoverReply");
   const std::vector<RequiredFrame>& frames = reply.frames;
   for (SlotIndex index = 0; index < table_.get_used_end(); ++index) {
@@ -90,7 +90,8 @@ void SlotHandover::apply_reply(const HandoverReply& reply) {
     const auto frame = std::ranges::find(frames, slot.key, &RequiredFrame::key);
     slot.is_listed =
         frame != frames.end() && matches_digest(slot.frame_digest, frame->frame_digest);
-    ClaimTracker::apply_handover(slot, std::ranges::count(reply.lost_frames, slot.key) > 0);
+    ClaimTracker::apply_handover(
+        slot, may_lack_frames || std::ranges::count(reply.lost_frames, slot.key) > 0);
     if (!slot.is_listed) {
       deliverer_.withdraw_offer(index);
     } else if (frame->is_last_copy && slot.state == SlotState::kSealed &&

@@ -16,7 +16,8 @@ class SlotHandover {
   bool is_active() const { return is_active_; }
   // Keeps only the reply's frames listed, and delivers those of which this is the last copy. The
   // copy of a lost frame becomes a file.
-  void apply_reply(const HandoverReply& reply);
+  // With `may_lack_frames`, the log has lost decisions since this process's last view.
+  void apply_reply(const HandoverReply& reply, bool may_lack_frames);
   // Call it before apply_reply. Fetches the reply's unlisted backups from `own_source` into slots,
   // and removes those from `reply.backups` that a slot has, or that fit in none.
   void load_backups(HandoverReply& reply, const CopySource& own_source);

@@ -139,7 +139,8 @@ HandoverReply create_handover_reply(const HandoverReport& report, const ClusterS
                                     const FarmMonitor& farm, const LossMonitor* losses,
                                     TimePoint now) {
   const CopyInventory inventory(state, farm, now);
-  HandoverReply reply{state.position};
+  HandoverReply reply{.position = state.position,
+                      .loss_position = state.decision_loss.command_position};
   if (report.backups.size() >= HandoverReport::kMaxBackupCount)
     reply.last_backup = report.backups.back().attempt;
   for (const SlotReport& slot : report.slots) {

@@ -229,7 +229,9 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
   }
 
   void quarantine_slot(SlotIndex slot_index) override {
-    check_slot_quarantine(host_, host_.slots.at(slot_index));
+    // A superseded process cannot claim a copy that a recovery has lost.
+    if (!receiver_.is_superseded() || !cluster_.shape.loses_decisions)
+      check_slot_quarantine(host_, host_.slots.at(slot_index));
     post_input_after(kSyncTime, [=, this] {
       cluster_.checker.record_quarantine(host_, host_.slots.at(slot_index).copy);
       receiver_.complete_quarantine(slot_index);

@@ -495,6 +495,15 @@ TEST_F(ReceiverClaimsTest, SupersededProcessWritesItsCopyOfALostFrameBeforeItExi
   EXPECT_TRUE(receiver_->is_handed_over());
 }
 
+TEST_F(ReceiverClaimsTest, SupersededProcessWritesItsCopyIfALaterRecoveryHasLostTheFrame) {
+  build_frame();
+  supersede_process();
+  const LogPosition loss_position = view_.position + 100;
+  receive_message(HandoverReply{.position = loss_position, .loss_position = loss_position});
+  EXPECT_EQ(output_.quarantine_count, 1);
+  EXPECT_FALSE(receiver_->is_handed_over());
+}
+
 TEST_F(ReceiverClaimsTest, SupersededProcessDeliversAnUnlistedBackupThatIsTheLastCopy) {
   write_backup();
   supersede_process();
