@@ -247,7 +247,7 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   if (entry == attempts_.end()) return {};
   Attempt& attempt = entry->second;
   progress_time_ = report_time_ = now;
-  senders_.record_save();
+  senders_.record_save(now);
   silent_receiver_.reset();
   attempt.sample.save_interval = now - std::exchange(save_time_, now);
   probe_interval_ = context_.timing.stall_timeout;
@@ -290,7 +290,12 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
       now - senders_.get_outage_time() > context_.timing.get_lag_timeout() &&
       !attempt.has_met_cut) {
     measure_duration(attempt, now);
-    admission_.record_expiry(attempt.sample, save_time_ > now - attempt.sample.duration / 2);
+    // A stated queue that the attempt has waited for is a measurement, whatever else is saved.
+    const bool has_met_queue = std::ranges::any_of(attempt.missing_senders, [&](SenderId sender) {
+      return senders_.has_link_queue(sender, now);
+    });
+    admission_.record_expiry(attempt.sample,
+                             !has_met_queue && save_time_ > now - attempt.sample.duration / 2);
   }
 }
 

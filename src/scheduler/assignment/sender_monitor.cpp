@@ -7,6 +7,7 @@ namespace tfb {
 void SenderMonitor::update_silences(TimePoint now) {
   bool is_any_slow = false;
   std::size_t silent_count = 0;
+  Duration longest_stall{};
   longest_silence_ = {};
   for (const SenderId sender_id : context_.partition.run.senders) {
     if (context_.farm.is_sender_heard(sender_id, context_.timing.get_status_timeout(), now))
@@ -17,10 +18,12 @@ void SenderMonitor::update_silences(TimePoint now) {
     silences_.at(to_integer(sender_id)) = {now, duration};
     silence_time_ = now;
     ++silent_count;
-    longest_silence_ = std::max(
-        longest_silence_,
-        now - std::max(context_.farm.get_sender(sender_id).status_time, context_.term_start_time));
-    is_any_slow |= context_.farm.is_sender_up(sender_id, now);
+    const Duration term_duration =
+        now - std::max(context_.farm.get_sender(sender_id).status_time, context_.term_start_time);
+    longest_silence_ = std::max(longest_silence_, term_duration);
+    const bool is_delivering = is_delivering_through_queue(sender_id, now);
+    if (!is_delivering) longest_stall = std::max(longest_stall, term_duration);
+    is_any_slow |= is_delivering || context_.farm.is_sender_up(sender_id, now);
   }
   if (silence_time_ == now && !is_any_slow) outage_time_ = now;
   if (static_cast<double>(silent_count) >
@@ -30,9 +33,21 @@ void SenderMonitor::update_silences(TimePoint now) {
   update_time_ = now;
   if (2 * silent_count > context_.partition.run.senders.size()) {
     majority_silence_time_ = now;
-  } else if (silent_count > 0) {
-    stalls_.record_stall(std::max(now - longest_silence_, majority_silence_time_), now);
+  } else if (longest_stall > 0ns) {
+    stalls_.record_stall(std::max(now - longest_stall, majority_silence_time_), now);
   }
+}
+
+// A full link delays and loses its sender's statuses. Every save needs a piece of that sender, so
+// its silence is then neither a stall nor an outage.
+bool SenderMonitor::is_delivering_through_queue(SenderId sender_id, TimePoint now) const {
+  return save_time_ >= now - context_.farm.get_sender_timeout() && has_link_queue(sender_id, now);
+}
+
+bool SenderMonitor::has_link_queue(SenderId sender_id, TimePoint now) const {
+  const auto& queues = context_.farm.get_queues().get_senders();
+  const auto entry = queues.find(sender_id);
+  return entry != queues.end() && entry->second.link.get_samples({context_.timing, now}) != 0;
 }
 
 // The input that has queued during a stall of this replica precedes the next update.
@@ -41,7 +56,8 @@ Duration SenderMonitor::get_longest_stall(TimePoint start_time, TimePoint now) c
                   has_replica_stalled(now) ? now - std::max(update_time_, start_time) : 0ns);
 }
 
-void SenderMonitor::record_save() {
+void SenderMonitor::record_save(TimePoint now) {
+  save_time_ = now;
   stall_duration_ += (longest_silence_ - stall_duration_) / kAverageSampleCount;
   stall_times_.clear();
 }

@@ -13,7 +13,7 @@ class SenderMonitor {
 
   void update_silences(TimePoint now);
   // A save shows that every sender runs, so a silence at that time is a stall and no outage.
-  void record_save();
+  void record_save(TimePoint now);
   // The mean, over recent saves, of the longest silence. Outcomes can take this long to arrive.
   Duration get_stall_duration() const { return stall_duration_; }
   // When more than kSlackShare of the statuses were last overdue. A queue on a link delays them,
@@ -38,6 +38,8 @@ class SenderMonitor {
   TimePoint get_silence_time() const { return silence_time_; }
   // When a sender was last down while none was merely slow, which tells an outage from an overload.
   TimePoint get_outage_time() const { return outage_time_; }
+  // True if a queue on the sender's link was stated within the frame deadline.
+  bool has_link_queue(SenderId sender_id, TimePoint now) const;
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
   // Call for each progress report. `earlier_senders` had stalled the attempt at its previous one,
@@ -57,10 +59,12 @@ class SenderMonitor {
   bool has_replica_stalled(TimePoint now) const {
     return update_time_ < now - context_.timing.replica_timeout;
   }
+  bool is_delivering_through_queue(SenderId sender_id, TimePoint now) const;
 
   const PolicyContext& context_;
   StallHistory stalls_;
   TimePoint update_time_ = kNever;
+  TimePoint save_time_ = kLongAgo;
   TimePoint majority_silence_time_ = kLongAgo;
   TimePoint silence_time_ = kLongAgo;
   std::vector<Silence> silences_;  // Indexed by SenderId.

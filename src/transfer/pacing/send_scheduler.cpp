@@ -110,7 +110,7 @@ void SendScheduler::remove_piece(ReceiverId receiver_id, AttemptId attempt, Time
   piece->open_mask &= ~(std::uint64_t{1} << piece->group.find_index(attempt));
   if (piece->open_mask == 0) {
     prober_.record_piece_age(now - piece->publish_time, /*starts_comparisons=*/false, now);
-    window_.settle_writes(piece->get_attempt());
+    window_.settle_writes(piece->get_attempt(), now);
     release_interval(flow->pieces, piece, now);
   } else if (piece->is_written() == was_written) {
     return;

@@ -29,6 +29,7 @@ void SendWindow::set_round_trip(ReceiverId receiver_id, Duration round_trip) {
 void SendWindow::begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
                              bool is_receiver_idle, TimePoint now) {
   update_rate(now);
+  latest_write_bytes_ = payload_bytes;
   if (writes_.empty()) silence_time_ = poll_time_ = now;
   const auto next = std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id);
   pending_count_ += next == writes_.end() || next->receiver_id != receiver_id;
@@ -44,7 +45,14 @@ void SendWindow::end_write(ReceiverId receiver_id, TimePoint now) {
   was_full_at_poll_ = false;
 }
 
-void SendWindow::settle_writes(AttemptId attempt) {
+void SendWindow::settle_writes(AttemptId attempt, TimePoint now) {
+  // No later poll would see that this write has ended the silence, which would become a stall.
+  const auto is_acknowledged = [&](const Write& write) {
+    return write.attempt == attempt && write.is_complete() &&
+           read_backlog_(write.receiver_id).byte_count == 0;
+  };
+  if (silence_time_ <= now - kOverdueDelay && std::ranges::any_of(writes_, is_acknowledged))
+    read_sockets(now);
   const std::size_t count = std::erase_if(writes_, [&](const Write& write) {
     if (write.attempt != attempt) return false;
     if (write.is_complete()) delivered_bytes_ += write.pending_bytes;
@@ -62,7 +70,11 @@ void SendWindow::discard_writes(ReceiverId receiver_id) {
 
 void SendWindow::poll_acknowledgements(TimePoint now) {
   // A poll that is early shares a wake-up that happens anyway.
-  if (now + (is_full() ? Duration() : kOverdueDelay - kQueueDelay) < get_next_poll_time()) return;
+  if (now + (is_full() ? Duration() : kOverdueDelay - kQueueDelay) >= get_next_poll_time())
+    read_sockets(now);
+}
+
+void SendWindow::read_sockets(TimePoint now) {
   if (const TimePoint write_time = collect_acknowledgements(now); write_time != kLongAgo) {
     record_acknowledgement(write_time, now);
     acknowledgement_time_ = now;
@@ -83,9 +95,13 @@ void SendWindow::poll_acknowledgements(TimePoint now) {
 
 void SendWindow::record_acknowledgement(TimePoint write_time, TimePoint now) {
   // Only the silence up to the previous poll is certain: this process may have been paused.
-  if (poll_time_ - std::exchange(silence_time_, now) >= get_stall_time()) path_change_time_ = now;
+  if (poll_time_ - silence_time_ >= get_stall_time()) {
+    path_change_time_ = now;
+    max_path_delay_ = path_delay_ + (now - silence_time_);
+  }
+  silence_time_ = now;
   if (write_time < path_change_time_) {
-    path_delay_ = std::max(poll_time_ - write_time, 0ns);
+    path_delay_ = std::clamp(poll_time_ - write_time, 0ns, max_path_delay_);
     return;
   }
   path_delay_ = std::min(path_delay_, now - write_time);
@@ -213,8 +229,13 @@ std::vector<ReceiverId> SendWindow::list_unacknowledging_receivers() const {
 }
 
 // Behind a queue, gaps between acknowledgements are normal, and must not let more writes into it.
+// A slow link also leaves a gap for each write, which would make its queue count as the path.
 Duration SendWindow::get_stall_time() const {
-  return is_congested() ? kCongestedStallTime + path_delay_ : get_period();
+  if (is_congested()) return kCongestedStallTime + path_delay_;
+  if (bytes_per_s_ == 0) return get_period();
+  const double write_time_s = static_cast<double>(latest_write_bytes_) / bytes_per_s_;
+  return get_period() + convert_seconds(std::min(kQueueMargin * write_time_s,
+                                                 to_seconds(kCongestedStallTime - kOverdueDelay)));
 }
 
 bool SendWindow::is_congested() const { return silence_time_ - congestion_time_ < kMaxBackoff; }

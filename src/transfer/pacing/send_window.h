@@ -45,7 +45,7 @@ class SendWindow {
                    bool is_receiver_idle, TimePoint now);
   void end_write(ReceiverId receiver_id, TimePoint now);
   // The attempt has ended, normally with the save. Its complete writes count as delivered.
-  void settle_writes(AttemptId attempt);
+  void settle_writes(AttemptId attempt, TimePoint now);
   // The connection has closed.
   void discard_writes(ReceiverId receiver_id);
 
@@ -108,6 +108,7 @@ class SendWindow {
   Duration get_stall_time() const;
   bool is_congested() const;
   std::uint64_t get_window_bytes() const;
+  void read_sockets(TimePoint now);
   void record_acknowledgement(TimePoint write_time, TimePoint now);
   void update_rate(TimePoint now);
   void update_min_write_count(TimePoint now);
@@ -143,6 +144,8 @@ class SendWindow {
   // When a stall last ended. Earlier writes measure the path: no larger window has delayed them.
   TimePoint path_change_time_ = kLongAgo;
   Duration path_delay_{};
+  // The path has grown by at most that stall. A longer delay includes a queue or a retransmission.
+  Duration max_path_delay_{};
   std::vector<Duration> round_trips_;  // Indexed by ReceiverId.
   // Paths change together, and each is measured only once per turn. For kMaxBackoff after one has
   // become longer, all are therefore presumed to be as long.
@@ -152,6 +155,7 @@ class SendWindow {
   TimePoint period_time_ = kLongAgo;
   std::uint64_t period_start_bytes_ = 0;  // delivered_bytes_ at period_time_.
   double bytes_per_s_ = 0;
+  std::uint64_t latest_write_bytes_ = 0;
 
   std::size_t min_write_count_ = kQueueMargin;
   Round round_;

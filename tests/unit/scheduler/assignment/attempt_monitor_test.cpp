@@ -70,6 +70,24 @@ class AttemptMonitorTest : public testing::Test {
   bool can_retry_ = true;
 };
 
+// Repeated pauses of the leader discard the samples of all saves, so only expiries remain.
+TEST_F(AttemptMonitorTest, ExpiryAmongSavesShowsAnOverloadOnlyBehindAStatedLinkQueue) {
+  save_attempt(begin_attempt(kHealthyReceiver));
+  for (const bool has_link_queue : {false, true}) {
+    const AttemptId saved_attempt = begin_attempt(kHealthyReceiver);
+    const AttemptId expired_attempt = begin_attempt(kSlowReceiver);
+    report_forecast(expired_attempt, {false, 100ms, 2s});
+    farm_.restart_timers(now_, now_ + 1s);
+    SenderStatus status{.sender_id = SenderId{0}};
+    status.has_control_delay = has_link_queue;
+    farm_.record_status(status, now_ += 1s);
+    save_attempt(saved_attempt);
+    attempts_.record_expiry(expired_attempt, now_);
+    attempts_.remove_attempt(expired_attempt);
+    EXPECT_EQ(admission_.has_queue(), has_link_queue);
+  }
+}
+
 TEST_F(AttemptMonitorTest, OnlyExpiriesOfAttemptsThatHadTimeShowAnOverload) {
   admission_.set_offered_rate(1000);
   const auto expire_attempts = [&](Duration available_time) {

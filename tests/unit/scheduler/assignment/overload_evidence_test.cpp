@@ -72,5 +72,27 @@ TEST_F(OverloadEvidenceTest, TheSameDelayWithoutAStallIsAQueue) {
   EXPECT_TRUE(has_met_limit());
 }
 
+// Attempts take 300 to 550 ms, and saves continue while the last sender's statuses are lost.
+TEST_F(OverloadEvidenceTest, LostStatusesOfASenderWithAFullLinkHideNoQueue) {
+  edit_status_ = [](SenderStatus& status) {
+    status.has_control_delay = to_integer(status.sender_id) == kSenderCount - 1;
+  };
+  std::map<FrameKey, TimePoint> end_times;
+  edit_report_ = [&](ReceiverReport& report) {
+    std::erase_if(report.slots, [&](const SlotReport& slot) {
+      const Duration duration = 300ms + static_cast<int>(slot.key.frame_id % 10) * 28ms;
+      return slot.status == SlotStatus::kComplete &&
+             now_ < end_times.emplace(slot.key, now_ + duration).first->second;
+    });
+  };
+  for (int count = 0; count < 10; ++count) {
+    publish_frames(10, kFramePeriod);
+    up_sender_count_ = kSenderCount - 1;
+    advance_by(280ms);
+    up_sender_count_ = kSenderCount;
+  }
+  EXPECT_TRUE(has_met_limit());
+}
+
 }  // namespace
 }  // namespace tfb

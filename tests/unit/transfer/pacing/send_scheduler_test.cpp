@@ -267,6 +267,32 @@ TEST(SendSchedulerTest, KeepsABacklogInUserSpaceAndASlowLinkBusy) {
   }
 }
 
+// Each piece needs the link for longer than kOverdueDelay, and is acknowledged as a whole.
+TEST(SendSchedulerTest, TakesNoGapBetweenSlowWritesForALongerPath) {
+  constexpr std::uint64_t kPieceBytes = 20'000;
+  constexpr std::uint32_t kPeriodMs = 20;
+  for (const bool is_saved_at_once : {false, true}) {
+    for (const std::uint64_t bytes_per_s : {800'000, 530'000, 370'000, 250'000}) {
+      ModelSender sender;
+      std::size_t saved_count = 0;
+      for (std::uint32_t time_ms = 0; time_ms < 6000; ++time_ms) {
+        if (time_ms == 1000) sender.bytes_per_s = bytes_per_s;
+        if (time_ms == 4000) sender.longest_queue = {};
+        if (time_ms % kPeriodMs == 0) sender.add_piece(time_ms / kPeriodMs, kPieceBytes);
+        sender.run_for(1ms);
+        for (; is_saved_at_once && saved_count < sender.writes.size(); ++saved_count) {
+          const auto& write = sender.writes[saved_count];
+          if (write.acknowledgement_time > sender.now) break;
+          if (write.end_bytes == kPieceBytes)
+            sender.scheduler.remove_piece(write.receiver_id, write.attempt, sender.now);
+        }
+      }
+      EXPECT_LT(sender.longest_queue / 1ms, 3.5 * compute_link_time(kPieceBytes, bytes_per_s) / 1ms)
+          << "bytes_per_s=" << bytes_per_s << ", is_saved_at_once=" << is_saved_at_once;
+    }
+  }
+}
+
 TEST(SendSchedulerTest, SharesACongestedWindowAmongLargePieces) {
   ModelSender sender;
   sender.bytes_per_s = 1'000'000'000;
