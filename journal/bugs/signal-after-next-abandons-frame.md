@@ -16,6 +16,9 @@ read, its lease goes back to the consumer, whose next call returns it. The final
 | Keep every frame that is destroyed unread | The manual says that destroying a frame loses its delivery, and other workers would wait for it. |
 | Test only the instruction | `filter(function, frames)` destroys frames during it, and would get the same one without end. |
 
+**Cost:** A second tester found that `dir` and `vars` lacked the fields of an unread frame. `dir` has them again (`test_unread_frame_lists_its_fields`), and `vars`
+is an upgrade step. A frame that `itertools.islice` discards unread is the next one that it gets.
+
 **Open:** A `RunEnd`, a loan, a producer's list of events and a reply are plain values. The library cannot see whether they were read, and a
 repeated event would free a buffer twice. They are still lost in that interval.
 

@@ -144,6 +144,9 @@ class AcquiredFrame(Frame):
         steps = map(leases.append, itertools.compress([self._lease], is_at_call))
         return defer_call(setattr, self, "_finalize", functools.partial(list, steps))
 
+    def __dir__(self) -> set[str]:
+        return {*super().__dir__(), *_FIELD_NAMES}
+
     if not TYPE_CHECKING:
 
         def __getattr__(self, name):

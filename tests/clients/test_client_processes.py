@@ -240,6 +240,12 @@ def test_signal_before_the_assignment_of_a_frame_causes_no_redelivery(
         signal.signal(signal.SIGALRM, previous_handler)
 
 
+def test_unread_frame_lists_its_fields(directory, start_replay):
+    start_replay("--frame-count", 1)
+    with tfb.FrameConsumer(directory).acquire_frame() as frame:
+        assert {"run_id", "frame_id", "pieces", "is_possible_redelivery"} <= set(dir(frame))
+
+
 @pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a RunEnd is a plain value")
 def test_signal_before_the_assignment_of_a_run_end_does_not_lose_it(directory, start_replay):
     def raise_after_next(_frame, event, function):
