@@ -65,3 +65,4 @@ With the sockets read for every overdue write, `stalling_hosts_small` with its s
 At 35%, the emulated queue of 100 ms holds less than two pieces, which is the least window. Once it has lost pieces, their retransmissions keep it full, because an
 overtaken write does not count against the window. The statuses can be lost before any has stated the queue. With the whole fix, 2 of 5 runs failed, with 27 and 59 avoidable drops
 and 12 and 4 late outcomes. The window would have to count a lost write while the link is congested.
+`KnownIssueOverflowsAQueueOfLessThanTwoPieces` shows the first overflow.

@@ -1,6 +1,7 @@
 #include "transfer/pacing/send_scheduler.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -267,30 +268,47 @@ TEST(SendSchedulerTest, KeepsABacklogInUserSpaceAndASlowLinkBusy) {
   }
 }
 
-// Each piece needs the link for longer than kOverdueDelay, and is acknowledged as a whole.
-TEST(SendSchedulerTest, TakesNoGapBetweenSlowWritesForALongerPath) {
-  constexpr std::uint64_t kPieceBytes = 20'000;
+constexpr std::uint64_t kSlowPieceBytes = 20'000;
+
+// Offers 50 pieces a second, each acknowledged as a whole, and limits the link after 1 s. Returns
+// the longest queue from `start_time` to 6 s.
+Duration measure_slow_link_queue(std::uint64_t bytes_per_s, bool is_saved_at_once,
+                                 Duration start_time) {
   constexpr std::uint32_t kPeriodMs = 20;
+  ModelSender sender;
+  std::size_t saved_count = 0;
+  for (std::uint32_t time_ms = 0; time_ms < 6000; ++time_ms) {
+    if (time_ms == 1000) sender.bytes_per_s = bytes_per_s;
+    if (time_ms * 1ms == start_time) sender.longest_queue = {};
+    if (time_ms % kPeriodMs == 0) sender.add_piece(time_ms / kPeriodMs, kSlowPieceBytes);
+    sender.run_for(1ms);
+    for (; is_saved_at_once && saved_count < sender.writes.size(); ++saved_count) {
+      const auto& write = sender.writes[saved_count];
+      if (write.acknowledgement_time > sender.now) break;
+      if (write.end_bytes == kSlowPieceBytes)
+        sender.scheduler.remove_piece(write.receiver_id, write.attempt, sender.now);
+    }
+  }
+  return sender.longest_queue;
+}
+
+// Each piece needs the link for longer than kOverdueDelay.
+TEST(SendSchedulerTest, TakesNoGapBetweenSlowWritesForALongerPath) {
   for (const bool is_saved_at_once : {false, true}) {
     for (const std::uint64_t bytes_per_s : {800'000, 530'000, 370'000, 250'000}) {
-      ModelSender sender;
-      std::size_t saved_count = 0;
-      for (std::uint32_t time_ms = 0; time_ms < 6000; ++time_ms) {
-        if (time_ms == 1000) sender.bytes_per_s = bytes_per_s;
-        if (time_ms == 4000) sender.longest_queue = {};
-        if (time_ms % kPeriodMs == 0) sender.add_piece(time_ms / kPeriodMs, kPieceBytes);
-        sender.run_for(1ms);
-        for (; is_saved_at_once && saved_count < sender.writes.size(); ++saved_count) {
-          const auto& write = sender.writes[saved_count];
-          if (write.acknowledgement_time > sender.now) break;
-          if (write.end_bytes == kPieceBytes)
-            sender.scheduler.remove_piece(write.receiver_id, write.attempt, sender.now);
-        }
-      }
-      EXPECT_LT(sender.longest_queue / 1ms, 3.5 * compute_link_time(kPieceBytes, bytes_per_s) / 1ms)
+      EXPECT_LT(to_seconds(measure_slow_link_queue(bytes_per_s, is_saved_at_once, 4s)),
+                3.5 * to_seconds(compute_link_time(kSlowPieceBytes, bytes_per_s)))
           << "bytes_per_s=" << bytes_per_s << ", is_saved_at_once=" << is_saved_at_once;
     }
   }
+}
+
+// See journal/bugs/sender-link-overload-is-not-shed.md.
+TEST(SendSchedulerTest, KnownIssueOverflowsAQueueOfLessThanTwoPieces) {
+  constexpr std::uint64_t kBytesPerS = 350'000;
+  const Duration backlog = measure_slow_link_queue(kBytesPerS, /*is_saved_at_once=*/true, 0s) -
+                           compute_link_time(kSlowPieceBytes, kBytesPerS);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog, 100ms), "backlog");
 }
 
 TEST(SendSchedulerTest, SharesACongestedWindowAmongLargePieces) {
