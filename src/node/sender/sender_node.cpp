@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "net/acceptor.h"
 #include "node/cpu_wait_log.h"
 #include "node/replica_links.h"
 #include "node/sender/piece_quarantine.h"
@@ -201,11 +202,19 @@ class SenderNode final : SenderOutput {
   bool has_readout_ = false;
 };
 
+// A running sender whose directory was deleted would take a new, empty buffer for its own.
+void check_port_before_creating_buffer(NodeContext& context) {
+  if (exists(context.node.data_directory / kPieceBufferName)) return;
+  const Acceptor acceptor(context.loop, context.node.listen_endpoint,
+                          context.credentials.cluster_key.has_value(), {}, [](auto&&...) {});
+}
+
 }  // namespace
 
 StopCause run_sender_node(const ClusterConfig& config, const std::string& name) {
   while (true) {
     NodeContext context(config, NodeRole::kSender, name, kExitTimeout);
+    check_port_before_creating_buffer(context);
     log_info("opening_buffer", {{"buffer_bytes", context.node.settings.buffer_bytes}});
     PieceStore store({.data_directory = context.node.data_directory,
                       .region_bytes = context.node.settings.buffer_bytes,

@@ -1,6 +1,7 @@
 """Clients and replays after the exit of a node or a readout."""
 
 import select
+import shutil
 import signal
 import subprocess
 import sys
@@ -37,6 +38,22 @@ def test_sender_restores_a_buffer_that_was_deleted_just_before_sigterm(operator_
     assert cluster.nodes[SENDERS[0]].wait(30) == 0
     cluster.start_node(SENDERS[0])
 
+    held_piece_count = len(open_producer(cluster, SENDERS[0]).get_held_pieces())
+    assert held_piece_count == 4
+
+
+def test_refused_second_sender_replaces_no_deleted_buffer(operator_cluster):
+    cluster = operator_cluster
+    publish_frames(start_run(cluster), range(4))
+    sender = cluster.nodes[SENDERS[0]]
+    data_directory = cluster.get_data_directory(SENDERS[0])
+    sender.send_signal(signal.SIGSTOP)
+    shutil.rmtree(data_directory)
+    cluster.start_node(SENDERS[0])
+    assert cluster.nodes[SENDERS[0]].wait(30) != 0
+    sender.send_signal(signal.SIGCONT)
+
+    wait_until((data_directory / "pieces.buffer").exists)
     held_piece_count = len(open_producer(cluster, SENDERS[0]).get_held_pieces())
     assert held_piece_count == 4
 
