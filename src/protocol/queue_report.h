@@ -46,7 +46,7 @@ struct QueueReport {
 
   std::uint8_t link_busy_percent = 0;
   std::chrono::microseconds timer_lateness{};  // The median.
-  SampleMask stall_samples = 0;                // See StallMeter.
+  SampleMask stall_samples = 0;                // See StallSampler.
   // Only senders have the rest.
   std::uint64_t published_bytes_per_s = 0;
   std::uint64_t link_bytes_per_s = 0;            // Delivered per second in which the link was busy.

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/sliding_windows.h"
-#include "protocol/stall_meter.h"
+#include "protocol/stall_sampler.h"
 
 namespace tfb {
 
@@ -37,7 +37,7 @@ class QueueMeter {
   TimePoint deadline_ = kNever;
   Duration new_wire_time_{};
   BusyWindow link_use_;
-  StallMeter stalls_;
+  StallSampler stalls_;
   DelayWindow timer_lateness_{kQueueWindow, kMinDelaySampleCount};
   std::map<ReplicaIndex, ViewArrival> unanswered_views_;
 };

@@ -24,7 +24,7 @@ enum class SlotState : std::uint8_t {
 // Each of the next four structs is written only by the class that its comment names.
 
 // Of FrameBuilder.
-struct SlotAssembly {
+struct SlotBuildState {
   std::optional<Extent> extent;  // Empty with slot_bytes; nullopt until it is reserved.
   bool is_blocked = false;       // The frame is missing, and no extent is free for it.
   bool is_incomplete = false;    // As in ListedFrame.
@@ -78,7 +78,7 @@ struct Slot {
   FrameDigest frame_digest{};  // Of the copy; 0 until it has every piece.
   std::uint64_t frame_bytes = 0;
   std::uint64_t payload_bytes = 0;
-  SlotAssembly assembly;
+  SlotBuildState assembly;
   SlotClaim claim;
   SlotDelivery delivery;
   SlotLosses losses;

@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/sliding_windows.h"
-#include "protocol/stall_meter.h"
+#include "protocol/stall_sampler.h"
 #include "sender/decision_journal.h"
 #include "sender/end_declaration.h"
 #include "sender/piece_table.h"
@@ -390,7 +390,7 @@ class Sender::Implementation {
   TimePoint status_gap_time_ = kLongAgo;  // Of the latest status that ended a gap.
   TimePoint outcome_request_time_ = kLongAgo;
   RateWindow publication_rate_{kRateWindow};  // In bytes.
-  StallMeter stalls_{options_.timing};
+  StallSampler stalls_{options_.timing};
   PieceTable table_;
   ReplicaSelector selector_;
   SnapshotCollector snapshots_{options_.timing};

@@ -1,6 +1,7 @@
 """Enforces the layers of docs/internals/architecture.md on the includes of src/."""
 
 import re
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -75,3 +76,12 @@ def test_directory_includes_only_its_dependencies(directory):
 @pytest.mark.parametrize("directory", sorted(set(DIRECTORIES) - {"cli"}))
 def test_directory_depends_on_at_most_one_role(directory):
     assert len(find_allowed_directories(directory) & ROLES) <= 1
+
+
+def test_no_two_headers_define_a_class_of_the_same_name():
+    """The linker would keep the inline functions of only one of them."""
+    pattern = re.compile(r"^(?:class|struct) (\w+)(?: final)?(?: : .+)? \{", re.MULTILINE)
+    counts = Counter(
+        name for path in SOURCE_DIRECTORY.rglob("*.h") for name in pattern.findall(path.read_text())
+    )
+    assert [name for name, count in counts.items() if count > 1] == []

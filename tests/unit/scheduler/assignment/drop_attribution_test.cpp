@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "leader_fixture.h"
-#include "protocol/stall_meter.h"
+#include "protocol/stall_sampler.h"
 
 namespace tfb {
 namespace {
@@ -177,7 +177,7 @@ TEST_F(DropAttributionTest, AQueueOfAReceiverWithoutAnAttemptIsNoWait) {
 
 TEST_F(DropAttributionTest, AStarvedSenderIsNamedForItsCpuAndNotAsUnreachable) {
   start_leader(std::vector<double>(200, 1));
-  StallMeter meter(timing_);
+  StallSampler meter(timing_);
   edit_status_ = [&](SenderStatus& status) {
     if (status.sender_id == SenderId{2}) status.queues.stall_samples = meter.get_samples(now_);
   };

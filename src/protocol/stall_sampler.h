@@ -5,9 +5,9 @@
 namespace tfb {
 
 // Measures when a node's process did not run although one of its deadlines had passed.
-class StallMeter {
+class StallSampler {
  public:
-  explicit StallMeter(const Timing& timing) : timing_(timing) {}
+  explicit StallSampler(const Timing& timing) : timing_(timing) {}
 
   // Call these two at the start and at the end of each step.
   void begin_step(TimePoint now) {
