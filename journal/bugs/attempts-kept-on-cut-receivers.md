@@ -15,7 +15,7 @@ four runs each, against none of one each before. Two of those runs dropped one f
 
 **Not built:** Keeping an attempt if its receiver has declared recent stalls. In one of the two scenarios the receivers stall just before the cut, and a first stall is declared only after its end.
 
-**Cost:** A running receiver cannot tell a cut path from one with a long delay. With five episodes in which only a host's data paths have up to 750 ms of delay, 22 and 139 receivers
+**Open, as its cost:** A running receiver cannot tell a cut path from one with a long delay. With five episodes in which only a host's data paths have up to 750 ms of delay, 22 and 139 receivers
 miss their share again in eight simulations of each share, where the long attempts had left 1 and 3. Of 32 `slow-hosts` seeds, 5 fail instead of 4. A frame matters more than the balance.
 The evidence that would tell the two apart is the late arrival of a revoked attempt's piece, which no report has.
 

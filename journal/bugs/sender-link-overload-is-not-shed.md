@@ -1,4 +1,4 @@
-# An overloaded sender link was not shed in time
+# An overloaded sender link was not shed in time (partly open)
 
 **Found by.** An independent tester, a model.
 

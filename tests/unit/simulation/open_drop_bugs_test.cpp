@@ -185,5 +185,23 @@ TEST_F(OpenBugSearchTest, KnownIssueFramesAreDroppedOrLateIfAllHostsStall) {
   expect_symptom(farm, kDropOrLatePattern, has_violation);
 }
 
+// A run measures the first readout's outcome, so this farm has one sender.
+TEST_F(OpenBugSearchTest, KnownIssueOutcomeIsLateIfOnlySendersAndReceiversStall) {
+  const FarmOptions farm{.sender_count = 1,
+                         .receiver_count = 24,
+                         .rate_hz = 25,
+                         .utilisation = 0.5,
+                         .piece_bytes = 4096,
+                         .receivers_per_link = 6,
+                         .declared_ratio = 0,
+                         .duration_s = 20,
+                         .stalls = {.sender_fraction = 0.6, .receiver_fraction = 0.8}};
+  expect_symptom(farm, kDropOrLatePattern, [](const SimulationResult& result) {
+    return std::ranges::any_of(result.measurements, [](const auto& entry) {
+      return entry.first == "max_ms" && entry.second > 2000;
+    });
+  });
+}
+
 }  // namespace
 }  // namespace tfb::simulation
