@@ -14,8 +14,8 @@ of which P9 promises 95%. One readout published its pieces late.
 | 1.35 s | 34 to 35 | 3 |
 | 1.45 s | 18 | 1 |
 
-With the source after release 0.4.0, 25 runs with 1.35 s on a busy machine saved 0 to 30 frames/s, with a median of 9. Whether the
-source or the load lowered that was not separated.
+With the source after release 0.4.0, 25 runs with 1.35 s on a busy machine saved 0 to 30 frames/s, with a median of 9. After the
+[fix of the shedding](sender-link-overload-is-not-shed.md), 20 runs with seven clusters on four cores saved 6 to 36, with a median of 34.
 
 The other frames were dropped as `no_bandwidth`. The scenario checker accepted the runs with 1.2 and 1.35 s.
 

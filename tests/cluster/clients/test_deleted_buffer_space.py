@@ -10,6 +10,7 @@ import pytest
 from cluster_harness import wait_until
 from frame_clients import open_producer, start_run, wait_for_outcomes
 from isolated_host import SigbusError, run_on_isolated_host
+from known_issues import KnownIssueError
 from local_cluster import RECEIVERS, SENDERS, LocalCluster
 
 import tfb
@@ -108,6 +109,44 @@ def test_polling_readout_survives_the_move_of_its_buffer_on_a_full_file_system(t
 @pytest.mark.xfail(strict=True, raises=SigbusError, reason="the write gets SIGBUS")
 def test_writing_readout_survives_the_move_of_its_buffer_on_a_full_file_system(tmp_path):
     stop_sender_beside_a_polling_readout(directory=tmp_path, spare_bytes=0, writes_region=True)
+
+
+@run_on_isolated_host
+def resize_buffer_beside_an_idle_readout(directory):
+    """Creates the file `has_exited` if the sender exits instead of registering again."""
+    cluster = LocalCluster(directory)
+    data_directory = cluster.get_data_directory(SENDERS[0])
+    data_directory.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=70m", "tmpfs", data_directory], check=True)
+    cluster.start_cluster()
+    producer = open_producer(cluster, SENDERS[0])
+    registration_count = len(cluster.select_records("sender_registered"))
+    with (data_directory / "filler").open("wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(data_directory).free - 2_000_000)
+    cluster.stop_node(SENDERS[0])
+    cluster.replace_in_cluster_file("buffer_bytes = 2_000_000", "buffer_bytes = 3_000_000")
+    cluster.start_node(SENDERS[0])
+    sender = cluster.nodes[SENDERS[0]]
+
+    def has_exited_or_registered():
+        assert not producer.poll_events()
+        assert not producer.get_run().is_active
+        is_registered = len(cluster.select_records("sender_registered")) > registration_count
+        return is_registered or sender.poll() is not None
+
+    wait_until(has_exited_or_registered)
+    if sender.poll() is not None:
+        (directory / "has_exited").touch()
+        producer.close()
+        cluster.start_node(SENDERS[0])
+        wait_until(lambda: len(cluster.select_records("sender_registered")) > registration_count)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="it keeps the old buffer's space")
+def test_idle_polling_readout_lets_its_sender_resize_the_buffer(tmp_path):
+    resize_buffer_beside_an_idle_readout(directory=tmp_path)
+    if (tmp_path / "has_exited").exists():
+        raise KnownIssueError("the sender starts only after the readout has closed its buffer")
 
 
 # The larger pieces do not fit beside the deleted buffer either.
