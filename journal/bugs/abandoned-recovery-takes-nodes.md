@@ -16,6 +16,7 @@ its point only on a new connection, so the other recovery never learned of a new
 
 **Fix.** A sender already ends its subscription when another replica serves it. While at least half of the connected senders have done that with a
 point that the log lacks, the leader does not complete a restoration, unless an operator has just forced it. They subscribe again when their replica fails.
+A second tester found that a paused sender then kept the leader waiting without end, so a sender counts only while it answers a request within 0.5 s.
 A sender that changes its history presents its new point to all replicas, because the former ones may only be paused.
 A receiver presents its point to all replicas after a restoration, marked as served: a log that lacks it sends no more views, and begins no
 restoration. When the receiver loses a replica, it presents the point again without that mark.

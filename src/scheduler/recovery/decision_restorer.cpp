@@ -42,6 +42,7 @@ void DecisionRestorer::record_point(ConnectionId connection, LogPoint point) {
   const auto node = nodes_.find(connection);
   if (node == nodes_.end()) return;
   node->second.point = point;
+  node->second.probe_time = kNever;
   is_check_due_ |= is_lost(point);
 }
 
@@ -143,7 +144,7 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
                                     std::chrono::microseconds unix_time) {
   if (!update_restoration(consensus, now)) return;
   if (phase_ == Phase::kCollecting && !is_awaiting_nodes(now) && now >= summary_deadline_ &&
-      (is_state_incomplete(consensus) || !is_other_history_serving())) {
+      (is_state_incomplete(consensus) || !check_other_history_serving(now))) {
     if (!request_next_summary(now) && !request_sent_pieces(is_state_incomplete(consensus), now) &&
         consensus.get_uncommitted_entry_count() == 0) {
       copier_.emplace(state_);
@@ -213,14 +214,22 @@ bool DecisionRestorer::is_awaiting_nodes(TimePoint now) const {
 }
 
 // A restoration would continue above that history, and take its nodes. Up to half of the senders
-// subscribe here although they are served, because this is their preferred replica.
-bool DecisionRestorer::is_other_history_serving() const {
+// subscribe here although they are served, because this is their preferred replica. A paused sender
+// cannot tell that its replica has failed, so only those count that answer a request.
+bool DecisionRestorer::check_other_history_serving(TimePoint now) {
+  const bool is_probe_due = now >= next_probe_time_;
+  if (is_probe_due) next_probe_time_ = now + kSummaryTimeout;
   std::size_t sender_count = 0;
   std::size_t served_count = 0;
-  for (const auto& [connection, node] : nodes_) {
+  for (auto& [connection, node] : nodes_) {
     if (!node.receiver_name.empty()) continue;
     ++sender_count;
-    served_count += node.is_served_by_other_replica && needs_restoration(node);
+    if (!node.is_served_by_other_replica || !needs_restoration(node)) continue;
+    if (is_probe_due && node.probe_time == kNever) {
+      node.probe_time = now;
+      output_.send_to_node(connection, encode(SenderMessage{PositionRequest{}}));
+    }
+    served_count += node.probe_time > now - kSummaryTimeout;
   }
   return served_count > 0 && 2 * served_count >= sender_count;
 }

@@ -47,6 +47,7 @@ class DecisionRestorer {
     std::string receiver_name;
     LogPoint point;  // Empty once the log has it, or has recorded its loss.
     bool is_served_by_other_replica = false;
+    TimePoint probe_time = kNever;  // Of a PositionRequest that it has not answered.
     bool is_summary_requested = false;
     SummaryAssembler summary_parts;
     std::uint64_t requested_collection_id = 0;  // Of its latest SentPieceRequest.
@@ -56,7 +57,7 @@ class DecisionRestorer {
 
   void begin_collection(bool is_forced, TimePoint now);
   bool is_awaiting_nodes(TimePoint now) const;
-  bool is_other_history_serving() const;
+  bool check_other_history_serving(TimePoint now);
   bool is_lost(LogPoint point) const;
   bool needs_restoration(const Node& node) const;
   void clear_handled_points();
@@ -81,6 +82,7 @@ class DecisionRestorer {
   Phase phase_ = Phase::kIdle;
   TimePoint connect_deadline_;
   TimePoint absence_deadline_;
+  TimePoint next_probe_time_ = kLongAgo;
   std::set<std::string> awaited_receivers_;
   TimePoint summary_deadline_ = kLongAgo;
   std::vector<HistorySummary> summaries_;

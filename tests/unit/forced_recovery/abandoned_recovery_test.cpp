@@ -59,6 +59,15 @@ TEST_F(AbandonedRecoveryTest, TakesTheNodesOnlyOnceTheServingRecoveryHasFailed) 
   EXPECT_EQ(count_recorded_losses(replicas_[0]), 1);
 }
 
+TEST_F(AbandonedRecoveryTest, PausedSendersDoNotCountAsServed) {
+  force_last_replica();
+  resume_abandoned_replicas();
+  for (const ForkingSender& sender : cluster_.senders) sender.get_process()->pause_execution();
+  replicas_[2].kill_process();
+  cluster_.environment.run_for(5s);
+  EXPECT_EQ(count_recorded_losses(replicas_[0]), 1);
+}
+
 TEST_F(AbandonedRecoveryTest, ServingRecoveryContinuesAboveTheViewsOfOneThatHasEnded) {
   HostSet senders;
   for (const ForkingSender& sender : cluster_.senders) senders.insert(&sender);
