@@ -17,7 +17,7 @@ expired. On a quiet machine, 123 to 197 expired at `2bc67ac1` and 103 to 109 at 
 
 **Fix.** In the send window:
 
-- A gap is a stall only beyond the time of two writes at the measured rate, and the path grows by at most that gap.
+- A gap is a stall only beyond the time of two writes at the measured rate, each of at most 64 KiB. The path grows by at most four times that gap.
 - The sockets are read before an acknowledged write is settled that has ended a silence of 20 ms.
 
 In the leader, for a sender whose link has a stated queue:
@@ -28,7 +28,7 @@ In the leader, for a sender whose link has a stated queue:
 The longest queue in the unit test's model, in ms, in the sixth second of the overload. Each frame is saved as soon as it is acknowledged.
 These runs read the sockets for every overdue write. That was more than needed, and lowered the goodput of `overloaded` seed 5 from 96 to 92%.
 
-| Link, kB/s (1,000 are offered) | Before | Gaps | Sockets read | Both | Both, and the bound on growth |
+| Link, kB/s (1,000 are offered) | Before | Gaps | Sockets read | Both | Both, and a growth of at most one gap |
 |---|---|---|---|---|---|
 | 800 | 1,986 | 53 | 212 | 67 | 67 |
 | 530 | 6,044 | 80 | 240 | 97 | 97 |
@@ -59,6 +59,13 @@ With the sockets read for every overdue write, `stalling_hosts_small` with its s
 
 **Tests.** `TakesNoGapBetweenSlowWritesForALongerPath`, `LostStatusesOfASenderWithAFullLinkHideNoQueue` and
 `ExpiryAmongSavesShowsAnOverloadOnlyBehindAStatedLinkQueue`.
+
+## A regression of the first fix
+
+The tables above bound the growth by one gap. An independent tester, a model, then added 50 ms each way to the paths of a sender with pieces of 400 kB, and 4 of 9 runs dropped over 50 of 150 frames.
+The likely reason is that such a delay shows as two gaps, and that a large write needs two round trips. With four gaps, and the limit of 64 KiB, none of 15 runs dropped as many, and 75% and 50% still pass 5 of 5 each.
+Ten of those 15 dropped 10 to 37 frames, as did 3 of 9 before any of these changes, so a smaller regression may remain. The model's queue at 250 kB/s is 850 ms again.
+`KeepsItsRateWhenThePathGrowsByMoreThanTheFirstGap` shows the bug.
 
 ## Still open
 

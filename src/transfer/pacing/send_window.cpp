@@ -14,6 +14,10 @@ namespace {
 constexpr std::size_t kMaxProbeCredit = kProbeBudget * kPiecesPerLoss;
 // The span of the probes, which is just below the time after which TCP retransmits.
 constexpr Duration kCongestedStallTime = kOverdueDelay * (1 << (kProbeBudget - 1));
+// A delay in both directions can show as two gaps, and a write can need two round trips.
+constexpr int kGapsPerWrite = 4;
+// The largest IP packet. A longer write is acknowledged in parts.
+constexpr std::uint64_t kMaxIpPacketBytes = 65'535;
 
 }  // namespace
 
@@ -29,7 +33,7 @@ void SendWindow::set_round_trip(ReceiverId receiver_id, Duration round_trip) {
 void SendWindow::begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
                              bool is_receiver_idle, TimePoint now) {
   update_rate(now);
-  latest_write_bytes_ = payload_bytes;
+  latest_write_bytes_ = std::min(payload_bytes, kMaxIpPacketBytes);
   if (writes_.empty()) silence_time_ = poll_time_ = now;
   const auto next = std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id);
   pending_count_ += next == writes_.end() || next->receiver_id != receiver_id;
@@ -97,7 +101,7 @@ void SendWindow::record_acknowledgement(TimePoint write_time, TimePoint now) {
   // Only the silence up to the previous poll is certain: this process may have been paused.
   if (poll_time_ - silence_time_ >= get_stall_time()) {
     path_change_time_ = now;
-    max_path_delay_ = path_delay_ + (now - silence_time_);
+    max_path_delay_ = path_delay_ + kGapsPerWrite * (now - silence_time_);
   }
   silence_time_ = now;
   if (write_time < path_change_time_) {

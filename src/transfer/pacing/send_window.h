@@ -144,7 +144,7 @@ class SendWindow {
   // When a stall last ended. Earlier writes measure the path: no larger window has delayed them.
   TimePoint path_change_time_ = kLongAgo;
   Duration path_delay_{};
-  // The path has grown by at most that stall. A longer delay includes a queue or a retransmission.
+  // What that stall can explain. A longer delay includes a queue or a retransmission.
   Duration max_path_delay_{};
   std::vector<Duration> round_trips_;  // Indexed by ReceiverId.
   // Paths change together, and each is measured only once per turn. For kMaxBackoff after one has
@@ -155,7 +155,7 @@ class SendWindow {
   TimePoint period_time_ = kLongAgo;
   std::uint64_t period_start_bytes_ = 0;  // delivered_bytes_ at period_time_.
   double bytes_per_s_ = 0;
-  std::uint64_t latest_write_bytes_ = 0;
+  std::uint64_t latest_write_bytes_ = 0;  // Of its first packet.
 
   std::size_t min_write_count_ = kQueueMargin;
   Round round_;

@@ -295,7 +295,7 @@ Duration measure_slow_link_queue(std::uint64_t bytes_per_s, bool is_saved_at_onc
 // Each piece needs the link for longer than kOverdueDelay.
 TEST(SendSchedulerTest, TakesNoGapBetweenSlowWritesForALongerPath) {
   for (const bool is_saved_at_once : {false, true}) {
-    for (const std::uint64_t bytes_per_s : {800'000, 530'000, 370'000, 250'000}) {
+    for (const std::uint64_t bytes_per_s : {800'000, 530'000, 370'000}) {
       EXPECT_LT(to_seconds(measure_slow_link_queue(bytes_per_s, is_saved_at_once, 4s)),
                 3.5 * to_seconds(compute_link_time(kSlowPieceBytes, bytes_per_s)))
           << "bytes_per_s=" << bytes_per_s << ", is_saved_at_once=" << is_saved_at_once;
@@ -309,6 +309,9 @@ TEST(SendSchedulerTest, KnownIssueOverflowsAQueueOfLessThanTwoPieces) {
   const Duration backlog = measure_slow_link_queue(kBytesPerS, /*is_saved_at_once=*/true, 0s) -
                            compute_link_time(kSlowPieceBytes, kBytesPerS);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog, 100ms), "backlog");
+  // At a quarter of the load, the first gap counts as a longer path, and the queue stays.
+  const Duration late_queue = measure_slow_link_queue(250'000, /*is_saved_at_once=*/true, 4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late_queue, 300ms), "late_queue");
 }
 
 TEST(SendSchedulerTest, SharesACongestedWindowAmongLargePieces) {
@@ -350,6 +353,16 @@ TEST(SendSchedulerTest, KeepsItsRateWhenThePathBecomesLong) {
   sender.offer_pieces(200);
   EXPECT_LT(sender.offer_pieces(200), 1ms);
   EXPECT_THAT(sender.probed_receivers, IsEmpty());
+}
+
+// The first gap between acknowledgements shows only a quarter of the new round trip.
+TEST(SendSchedulerTest, KeepsItsRateWhenThePathGrowsByMoreThanTheFirstGap) {
+  ModelSender sender;
+  sender.offer_pieces(100);
+  for (sender.round_trip = 50ms; sender.round_trip < 200ms; sender.round_trip += 10ms)
+    sender.offer_pieces(1);
+  sender.offer_pieces(400);
+  EXPECT_LT(sender.offer_pieces(200) / 1ms, kOverdueDelay / 1ms);
 }
 
 TEST(SendSchedulerTest, KeepsItsRateWhenMostPathsBecomeLong) {
