@@ -1,6 +1,7 @@
 // The readers of stored formats and shared buffers, on valid files with arbitrary damage.
 #include <fcntl.h>
 
+#include <fstream>
 #include <numeric>
 #include <set>
 
@@ -107,7 +108,8 @@ void fuzz_ledger(FuzzInput& input) {
 void fuzz_recording(FuzzInput& input) {
   const TemporaryDirectory directory("/dev/shm");
   const fs::path path = directory.get_path() / "recording.tfb";
-  fs::copy_file(fs::path(TFB_SAMPLE_DIRECTORY) / "recording-v1.tfb", path);
+  // The timer of libFuzzer can interrupt fs::copy_file, which then throws.
+  std::ofstream(path) << std::ifstream(fs::path(TFB_SAMPLE_DIRECTORY) / "recording-v1.tfb").rdbuf();
   damage_or_truncate_file(path, input);
   call_allowing_refusal([&] {
     RecordingReader reader(path);

@@ -50,6 +50,8 @@ void Transition::adopt_base_state(const Bytes& encoded_state) {
   if (format_version_ >= 5 && state_.base_revision < get_base_revision(5)) {
     upgrade_version4_runs();
     list_version4_retired_jobs();
+    // That version does not store whose backups it has replaced in their absence.
+    for (ReceiverRecord& receiver : state_.receivers) receiver.replacement_position = position_;
   }
   if (format_version_ >= 5) index_open_backups(state_);
   if (format_version_ >= 5) index_version4_former_owners();

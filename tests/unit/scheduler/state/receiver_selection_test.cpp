@@ -122,6 +122,14 @@ TEST_F(ReceiverSelectionTest, FrameOfAJobThatFormat4HasRetiredIsNotRecordedAsLos
   EXPECT_FALSE(state_.frames.contains(other_key));
 }
 
+TEST_F(ReceiverSelectionTest, HoldersClaimTheBackupsThatFormat4MayHaveReplaced) {
+  begin_cluster(4);
+  const LogPosition last_position = state_.position;
+  format_version_ = kStateFormatVersion;
+  apply(BeginTerm{.term = 1, .epoch_id = EpochId{1}, .base_state = encode(state_)});
+  EXPECT_GT(state_.receivers.at(0).replacement_position, last_position);
+}
+
 TEST_F(ReceiverSelectionTest, AssignmentEndsAnUnassignment) {
   begin_cluster();
   apply(AssignReceivers{1, {kSharedId}});
