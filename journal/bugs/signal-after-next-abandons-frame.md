@@ -18,6 +18,7 @@ read, its lease goes back to the consumer, whose next call returns it. The final
 
 **Cost:** A second tester found that `dir` and `vars` lacked the fields of an unread frame. `dir` has them again (`test_unread_frame_lists_its_fields`), and `vars`
 is an upgrade step. A frame that `itertools.islice` discards unread is the next one that it gets.
+The finalizer also printed an error at the exit, until an exit handler disabled it (`test_exit_with_an_unread_frame_prints_nothing`).
 
 **Open:** A `RunEnd`, a loan, a producer's list of events and a reply are plain values. The library cannot see whether they were read, and a
 repeated event would free a buffer twice. They are still lost in that interval.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import ctypes
 import dataclasses
@@ -72,6 +73,9 @@ def _find_external_caller() -> FrameType | None:
 
 
 _GET_INSTRUCTION = operator.attrgetter("f_code", "f_lasti")
+# The arguments of one call of sys._getframe, which raises without a stack frame, as at the exit.
+_GETFRAME_CALLS = [()]
+atexit.register(_GETFRAME_CALLS.clear)
 
 
 class _ExitCall(functools.partial[None]):
@@ -139,7 +143,7 @@ class AcquiredFrame(Frame):
         """
         if caller is None or self._lease is None:
             return iter(())
-        instructions = map(_GET_INSTRUCTION, defer_call(sys._getframe))
+        instructions = map(_GET_INSTRUCTION, itertools.starmap(sys._getframe, _GETFRAME_CALLS))
         is_at_call = map(operator.eq, instructions, [_GET_INSTRUCTION(caller)])
         steps = map(leases.append, itertools.compress([self._lease], is_at_call))
         return defer_call(setattr, self, "_finalize", functools.partial(list, steps))

@@ -240,6 +240,17 @@ def test_signal_before_the_assignment_of_a_frame_causes_no_redelivery(
         signal.signal(signal.SIGALRM, previous_handler)
 
 
+def test_exit_with_an_unread_frame_prints_nothing(directory, start_replay):
+    script = "import sys, tfb; frame = tfb.FrameConsumer(sys.argv[1]).acquire_frame()"
+    start_replay("--frame-count", 1)
+    command = [sys.executable, "-c", script, directory]
+    environment = {**os.environ, "PYTHONPATH": str(PROJECT_DIRECTORY / "python")}
+    worker = subprocess.run(
+        command, env=environment, capture_output=True, timeout=TIMEOUT_S, check=True
+    )
+    assert worker.stderr == b""
+
+
 def test_unread_frame_lists_its_fields(directory, start_replay):
     start_replay("--frame-count", 1)
     with tfb.FrameConsumer(directory).acquire_frame() as frame:
