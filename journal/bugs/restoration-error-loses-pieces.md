@@ -1,4 +1,4 @@
-# An error in the restoration of a deleted buffer lost its pieces
+# An error in the restoration of a deleted buffer lost its pieces (open for a second deletion)
 
 **Found by.** An independent tester, a model.
 

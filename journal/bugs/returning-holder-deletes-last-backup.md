@@ -1,4 +1,4 @@
-# A returning holder deleted the last backup of a frame
+# A returning holder deleted the last backup of a frame (open for a failure at the replacement)
 
 **Found by.** An independent tester, a model, in 4 of 4 runs.
 
@@ -23,5 +23,9 @@ case failed in 2 of 2 runs.
 **Cost.** After such an absence, each omitted file stays until its verdict, which needs a ledger lookup if the frame is released. A holder that fails
 between a discard and its view, while the leader takes it for up, still deletes that file at its return.
 
-**Tests.** `test_holder_returns_with_a_replaced_backup_that_is_the_last_copy`, `ReceiverClaimsTest.BackupThatWasReplacedInItsHoldersAbsenceIsClaimedOnce`
+**Across the upgrade.** A second tester lost 4 frames in 2 of 2 runs in which release 0.4.0 had replaced the backups. Format 4 does not store that, so the
+upgrade sets the position for every receiver.
+
+**Tests.** `HoldersClaimTheBackupsThatFormat4MayHaveReplaced`,
+`test_holder_returns_with_a_replaced_backup_that_is_the_last_copy`, `ReceiverClaimsTest.BackupThatWasReplacedInItsHoldersAbsenceIsClaimedOnce`
 and `PieceReleaseTest.StateRecordsTheReplacementOfABackupOnlyIfItsHolderIsDown`.

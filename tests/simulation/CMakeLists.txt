@@ -116,6 +116,13 @@ if(NOT TFB_SANITIZERS)
                   --profile extents --seed 50204378)
   add_known_issue(drop_with_jobs "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile jobs --seed 6100380)
+  add_known_issue(backup_remains_after_the_run "liveness: receiver-[0-9]+ has a backup" --seed
+                  80005099)
+  add_known_issue(recovered_runs_do_not_resume "liveness: timeout until building resumes"
+                  --profile recovery-runs --seed 81000595)
+  add_known_issue(senders_hold_a_frame_on_one_host "P7: the senders still hold" --seed 80000334)
+  add_known_issue(frame_waits_for_a_removed_sender "no release: frame [0-9/]+ waits for senders"
+                  --profile operations --seed 71002042)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)
   add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8

@@ -1,0 +1,14 @@
+# Four seeds whose clusters do not settle (open)
+
+**Found by.** Sweeps of unused seeds. Each also fails at `f357b9e7`.
+
+| Seed | Violation | What is known |
+|---|---|---|
+| 80005099 | A receiver still has a backup 23 s after the run's end | Not traced. The last records before the stop are claims of backups, and their replacement. |
+| `recovery-runs` 81000595 | Building does not resume in both runs | Not traced. It follows a forced recovery and a bootstrap, and the simulated operator finds runs 1 and 3 running. |
+| 80000334 | The senders hold a frame after 10 s | One of two receivers is lost, so the only backup is on one host, and the senders must keep the frame. The rule seems to lack that case. |
+| `operations` 71002042 | A frame waits for `senders` | It has no copy, and its only sender was removed. The simulated operator abandons only frames that wait for `holders`. |
+
+Nobody has reviewed the last two readings, so the rules are unchanged.
+
+**Tests.** The four `simulation_known_issue` tests with these seeds.
