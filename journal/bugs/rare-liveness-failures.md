@@ -11,4 +11,7 @@
 
 Nobody has reviewed the last two readings, so the rules are unchanged.
 
+On real processes, one of 140 seeded fault runs of an independent tester, a model, held pieces for about 14 s, where its check allows 13.7 s.
+That repeats in 4 of 4 runs, also at `f357b9e7`. It is not traced, and has no test.
+
 **Tests.** The four `simulation_known_issue` tests with these seeds.

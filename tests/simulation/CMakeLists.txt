@@ -123,6 +123,9 @@ if(NOT TFB_SANITIZERS)
   add_known_issue(senders_hold_a_frame_on_one_host "P7: the senders still hold" --seed 80000334)
   add_known_issue(frame_waits_for_a_removed_sender "no release: frame [0-9/]+ waits for senders"
                   --profile operations --seed 71002042)
+  add_known_issue(late_sender_releases_the_last_piece "last copy: sender-[0-9]+ releases its piece"
+                  --profile recovery-extents --seed 81003216)
+  add_known_issue(burst_on_one_receiver "burst: receiver-[0-9]+ saved" --seed 80017818)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)
   add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8
