@@ -1,8 +1,8 @@
 # A receiver saves a burst of frames (open)
 
-**Found by.** Sweeps of default seeds: 80017818, and 71004009 at `f357b9e7`.
+**Found by.** Sweeps of default seeds: 80017818, 80073071, 80073631, 80085883 and 80093636.
 
-**Symptom.** A receiver saves 6 frames in a window whose share is 2.13, or 7 for 3.00.
+**Symptom.** A receiver saves 5 to 11 frames in a window whose share is 1.8 to 7.6.
 
 **Cause.** Not traced.
 

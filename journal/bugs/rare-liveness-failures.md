@@ -9,7 +9,7 @@
 | 80000334 | The senders hold a frame after 10 s | One of two receivers is lost, so the only backup is on one host, and the senders must keep the frame. The rule seems to lack that case. |
 | `operations` 71002042 | A frame waits for `senders` | It has no copy, and its only sender was removed. The simulated operator abandons only frames that wait for `holders`. |
 
-Nobody has reviewed the last two readings, so the rules are unchanged.
+Seeds 80031335, 80081824 and 80090519 have the first violation, and 80039842 the third. Nobody has reviewed the last two readings, so the rules are unchanged.
 
 On real processes, one of 140 seeded fault runs of an independent tester, a model, held pieces for about 14 s, where its check allows 13.7 s.
 That repeats in 4 of 4 runs, also at `f357b9e7`. It is not traced, and has no test.

@@ -126,6 +126,10 @@ if(NOT TFB_SANITIZERS)
   add_known_issue(late_sender_releases_the_last_piece "last copy: sender-[0-9]+ releases its piece"
                   --profile recovery-extents --seed 81003216)
   add_known_issue(burst_on_one_receiver "burst: receiver-[0-9]+ saved" --seed 80017818)
+  add_known_issue(frame_fails_before_its_last_delivery "P7: frame [0-9/]+ fails, but is not exhausted"
+                  --seed 80024789)
+  add_known_issue(drop_beside_a_free_slot "P6: frame [0-9/]+ is dropped as no_credit, but" --seed
+                  80027092)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)
   add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8
