@@ -128,6 +128,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [performance-0.1](performance-0.1.md): The figures of release 0.1, and the runs after flow control.
 - [performance-0.4](performance-0.4.md): Every run behind the figures of release 0.4.0.
 - [performance-after-0.4](performance-after-0.4.md): Every run of four workloads after the speed work, alternately with 0.4.0.
+- [performance-0.5](performance-0.5.md): Every run behind the figures of release 0.5.0, alternately with 0.4.0 and the first version.
 - [scheduler-cost-after-0.4](scheduler-cost-after-0.4.md): Latency, drops and CPU time before and after the changes for stalling hosts, also under a real-time load.
 - [where-the-time-goes](where-the-time-goes.md): Phases, waits and work per piece beside their limits, on one machine and on many.
 - [speed](speed.md): CPU time and the highest rate at the full shape.
