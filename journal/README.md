@@ -157,6 +157,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [checker](checker.md): The checker of a run's records.
 - [forced-drops](forced-drops.md): One rule for forced drops, and the check of goodput.
 - [test-tools-at-11-khz](test-tools-at-11-khz.md): Emulators and checker at 11 kHz.
+- [release-0.5](release-0.5.md): The final check of release 0.5.0.
 - [test-stages](test-stages.md): The order of the test stages.
 - [test-races](test-races.md): Races in the C++ tests, found with injected stalls.
 - [audit](audit.md): The independent audit.
