@@ -138,6 +138,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [wake-ups](wake-ups.md): A receiver's wake-ups and packets.
 - [sender-cost](sender-cost.md): A sender's cost per piece outside the transport.
 - [scheduler-memory](scheduler-memory.md): A replica's memory in long runs.
+- [separate-machines-0.5](separate-machines-0.5.md): Release 0.5.0 for one hour, and in three runs of 100 s.
 - [separate-machines-after-stalls](separate-machines-after-stalls.md): The full shape after the work on stalls, with and without injected ones.
 - [separate-machines-0.4](separate-machines-0.4.md): The fast shape, the wide shape and the one-hour run on starved machines.
 - [scale](scale.md): Feedback loops that only separate machines showed.

@@ -31,7 +31,8 @@ After the fourth run, we kept the 35 of 84 machines that had shown the least ste
 | 10 | Fast, 300 s | 35 | 0.4.0 | 47% | 15 | 74% in its last minute |
 | 11 | Wide, 70 s | 35 | 0.4.0 | 10% | 9 | Every host started |
 
-[scale.md](../docs/reference/scale.md) has runs 9 to 11.
+[scale.md](../docs/reference/scale.md) has run 10. Run 9 saved 1,272,093 of 1,285,715 frames, with a median of 153 ms and a maximum of 2,897,
+and had 1,416 violations of the outcome and 1,390 of the balance. Its largest replica grew from 35.7 to 48.3 MB, and its largest sender from 3.7 to 4.7.
 
 ## What they found
 
